@@ -71,7 +71,7 @@ public final class Planner {
                     .optimize(query.relation(), query.getFieldColumns());
             QueryPlan plan = new StagePlanner(estimator, options, context, binder.getChunkMaps()).createPlan(relation);
             return new PlannedQuery(
-                    plan,
+                    plan.toBuilder().addAllCastSources(binder.getCastSources()).build(),
                     createResultColumns(query.fields(), tableChange != null),
                     statement.mode(),
                     Math.round(UnpartitionedWork.estimateRows(relation, estimator)),

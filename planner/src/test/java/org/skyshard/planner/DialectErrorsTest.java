@@ -24,6 +24,10 @@ class DialectErrorsTest {
             SELECT v.band FROM detection d LEFT JOIN visit v ON v.visit_id = d.visit_id AND d.flux > 100 GROUP BY d.visit_id | column band has several values
             WITH t AS (SELECT * FROM visit) SELECT b.band FROM t a, t b GROUP BY a.visit_id | column band has several values
             WITH t AS (SELECT * FROM visit) SELECT COUNT(*) FROM t a, t b GROUP BY a.visit_id HAVING b.band = 'r' | column band has several values
+            SELECT ra INTO mydb.t FROM object | use CREATE TABLE mydb.NAME AS SELECT
+            SELECT * INTO t FROM object | use CREATE TABLE mydb.NAME AS SELECT
+            SELECT ra AS r INTO mydb.t FROM object | use CREATE TABLE mydb.NAME AS SELECT
+            SELECT CAST(1 AS MOC) | CAST to a geometry needs
             SELECT * FROM generate_series(1, 5, 0) | must not be 0
             SELECT * FROM generate_series(0, 100000) | limit of 100000 rows
             SELECT * FROM object, generate_series(1, flags) | must be finite constants

@@ -192,7 +192,9 @@ public final class TapServer implements AutoCloseable {
                                 backend,
                                 context,
                                 new DownloadRelay(
-                                        backend, new PeerVerifier(readCertificateChain(options, configuration)))),
+                                        backend,
+                                        new PeerVerifier(readCertificateChain(options, configuration)),
+                                        configuration.getIdleTimeout().dividedBy(10))),
                         new JobWriteRoutes(backend.getJobService(), context, memory),
                         new VosiRoutes(
                                 backend,

@@ -179,6 +179,9 @@ class AsyncQueryTest extends ServerFixture {
                         fetchBytes(path, "If-Match", "*")))
                 .extracting(HttpResponse::statusCode)
                 .containsExactly(206, 412, 409, 412, 200);
+        assertThat(fetchBytes(path, "If-Match", "\"other\"", "If-Match", entityTag)
+                        .statusCode())
+                .isEqualTo(200);
     }
 
     private void assertRedirect(HttpResponse<String> response, String expectedPath) {

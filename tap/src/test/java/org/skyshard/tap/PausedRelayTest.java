@@ -9,9 +9,12 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.NodeRole;
@@ -24,6 +27,23 @@ class PausedRelayTest extends ServerFixture {
     @Test
     void sendsItsOwnFileOnceAPausedPeerHasLeft() throws Exception {
         startServer(null);
+        assertThat(downloadThroughPeer(_ -> backend.nodes = List.of())).startsWith("SIMPLE");
+    }
+
+    /** The read timeout is a tenth of the idle timeout. */
+    @Test
+    void waitsForHeadersBeyondTheReadTimeout() throws Exception {
+        startServer("idle_timeout_seconds: 20");
+        assertThat(downloadThroughPeer(socket -> {
+                    Thread.sleep(3000);
+                    socket.getOutputStream()
+                            .write("HTTP/1.1 200 OK\r\nContent-Length: 7\r\n\r\nrelayed"
+                                    .getBytes(StandardCharsets.UTF_8));
+                }))
+                .isEqualTo("relayed");
+    }
+
+    private String downloadThroughPeer(ThrowingConsumer<Socket> peerAction) throws Exception {
         backend.results.put("rows", SampleResults.createRandom(3, 5));
         client.submitJob(new TapQuery("rows", "csv"));
         try (ServerSocket peer = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
@@ -40,12 +60,9 @@ class PausedRelayTest extends ServerFixture {
                     HttpRequest.newBuilder(URI.create(server.getUrl() + "/tap/async/job1/results/result?FORMAT=fits"))
                             .build(),
                     HttpResponse.BodyHandlers.ofString());
-            try (Socket _ = peer.accept()) {
-                backend.nodes = List.of();
-                assertThat(response.thenApply(HttpResponse::body))
-                        .succeedsWithin(TIMEOUT)
-                        .asString()
-                        .startsWith("SIMPLE");
+            try (Socket socket = peer.accept()) {
+                peerAction.accept(socket);
+                return response.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS).body();
             }
         }
     }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.NoRouteToHostException;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.slf4j.Logger;
@@ -26,6 +27,9 @@ public final class RpcErrors {
 
     /** Keeps the percent-encoded message below the limit on the size of HTTP/2 trailers. */
     private static final int MAX_MESSAGE_LENGTH = 16_000;
+
+    /** gRPC reports these only in the description of a status, without an exception as its cause. */
+    private static final Pattern ORDERLY_CLOSE = Pattern.compile("(?i)closed|goaway");
 
     private RpcErrors() {}
 
@@ -59,9 +63,16 @@ public final class RpcErrors {
         return cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException);
     }
 
-    /** Returns whether a call failed because an established connection broke, so that a new one may work. */
+    /** Returns whether a call failed because an established connection broke or was closed, so that a new one may work. */
     public static boolean isConnectionBroken(Throwable failure) {
         Throwable cause = Throwables.getRootCause(failure);
+        if (cause instanceof StatusRuntimeException || cause instanceof StatusException) {
+            Status status = Status.fromThrowable(cause);
+            return status.getCode() == Status.Code.UNAVAILABLE
+                    && ORDERLY_CLOSE
+                            .matcher(String.valueOf(status.getDescription()))
+                            .find();
+        }
         return cause instanceof IOException
                 && !(cause instanceof ConnectException || cause instanceof NoRouteToHostException);
     }

@@ -40,6 +40,14 @@ class FailoverFileStreamTest {
     }
 
     @Test
+    void reconnectsAfterAnOrderlyClose() throws IOException {
+        Status closed = Status.UNAVAILABLE.withDescription("Network closed for unknown reason");
+        assertThat(readFile(createRemoteFiles(_ -> calledIds.size() <= 2 ? closed : Status.OK)))
+                .isEqualTo(DATA);
+        assertThat(calledIds).containsExactly("a", "b", "a");
+    }
+
+    @Test
     void reconnectsOnlyOnce() {
         assertThatThrownBy(() -> readFile(new SocketException("Connection reset"), 100))
                 .hasMessageContaining("no live worker");

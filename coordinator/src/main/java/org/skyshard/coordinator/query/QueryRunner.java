@@ -188,6 +188,8 @@ public final class QueryRunner {
         }
         try {
             return new Run(key, query, stageChunks, explanation, snapshot, observer, registration).execute(interactive);
+        } catch (SkyshardException e) {
+            throw CastErrors.addColumnNames(e, query.plan());
         } finally {
             attachedTables.removeQuery(key);
         }

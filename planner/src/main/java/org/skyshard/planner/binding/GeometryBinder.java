@@ -46,7 +46,7 @@ final class GeometryBinder {
             "POINT", "CIRCLE", "BOX", "POLYGON", "CENTROID", "REGION", "MOC", "EPOCH_PROP_POS", "IVO_EPOCH_PROP_POS");
     private static final Set<String> FUNCTIONS =
             Set.of("CONTAINS", "INTERSECTS", "DISTANCE", "AREA", "COORD1", "COORD2", "COORDSYS");
-    private static final Set<String> CAST_TARGETS = Set.of("POINT", "CIRCLE", "POLYGON");
+    private static final Set<String> CAST_TARGETS = Set.of("POINT", "CIRCLE", "POLYGON", "REGION", "MOC");
 
     private final ExpressionBinder expressions;
     private final PositionBinder positions;

@@ -96,10 +96,7 @@ final class OperatorBinder {
             case CAST -> {
                 Coercions.checkArgumentCount("CAST", call.operandCount() - 1, 1, 1);
                 Geometry geometry = expressions.findGeometry(call);
-                yield geometry != null
-                        ? expressions.formatGeometry(call, geometry)
-                        : Literals.bindCast(
-                                expressions.getQueries().getText(), expressions.bind(call.operand(0)), call.operand(1));
+                yield geometry != null ? expressions.formatGeometry(call, geometry) : bindCast(call);
             }
             case ITEM -> ArrayFunctions.selectElement(expressions.bindAll(call.getOperandList()));
             case TRIM -> bindTrim(call);
@@ -137,6 +134,17 @@ final class OperatorBinder {
         }
         scope.scalarSubqueries.put(node, bound);
         return bound;
+    }
+
+    private Scalar bindCast(SqlCall call) {
+        Scalar operand = expressions.bind(call.operand(0));
+        Scalar value = Literals.bindCast(expressions.getQueries().getText(), operand, call.operand(1));
+        if (operand.type() != value.type()
+                && value.type() != ValueType.VARCHAR
+                && !Types.isWidening(operand.type(), value.type())) {
+            expressions.getQueries().recordCast(call.operand(0), value.type());
+        }
+        return value;
     }
 
     private Scalar bindByName(SqlCall call) {

@@ -16,6 +16,7 @@ import org.skyshard.common.schema.GeometryType;
 import org.skyshard.common.sky.FrameName;
 import org.skyshard.common.sky.SkyFrame;
 import org.skyshard.plan.Function;
+import org.skyshard.plan.ValueType;
 import org.skyshard.planner.geometry.Geometry;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Column;
@@ -130,6 +131,12 @@ final class PositionBinder {
 
     Operand bindOperand(SqlNode node) {
         Scalar value = expressions.bind(node);
+        String problem = value.type() == ValueType.VARCHAR && value instanceof Column
+                ? expressions.getQueries().getTables().describeFirstText(value)
+                : null;
+        if (problem != null) {
+            throw SqlErrors.create(node, "a geometry needs a number, but " + problem + "; correct the file");
+        }
         new AngleChecker(expressions).checkAngle(node);
         Field source = expressions.findSource(node, value);
         ValueOrigin origin = new OriginBinder(expressions).deriveOrigin(node);

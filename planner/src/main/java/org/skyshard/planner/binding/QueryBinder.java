@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOrderBy;
@@ -15,6 +17,8 @@ import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
 import org.skyshard.common.schema.Coordinate;
+import org.skyshard.plan.CastSource;
+import org.skyshard.plan.ValueType;
 import org.skyshard.planner.api.PlanningContext;
 import org.skyshard.planner.logical.ChunkMaps;
 import org.skyshard.planner.logical.Determinism;
@@ -50,6 +54,7 @@ public final class QueryBinder {
     private boolean hasIntegerDivision;
     private boolean hasDistance;
     private boolean hasDecimalCast;
+    private final Set<CastSource> castSources = new LinkedHashSet<>();
 
     public QueryBinder(QueryText text, ParsedStatement statement, PlanningContext context) {
         this.text = text;
@@ -125,6 +130,22 @@ public final class QueryBinder {
 
     FactorRanges getFactorRanges() {
         return factorRanges;
+    }
+
+    /** Records the columns in {@code operand}, whose conversion to {@code target} can fail. */
+    void recordCast(SqlNode operand, ValueType target) {
+        if (operand instanceof SqlIdentifier name) {
+            castSources.add(CastSource.newBuilder()
+                    .setTarget(target)
+                    .setColumnName(name.names.getLast())
+                    .build());
+        } else if (operand instanceof SqlCall call && !call.isA(SqlKind.QUERY)) {
+            ValueOperands.findArithmeticOperands(call).forEach(child -> recordCast(child, target));
+        }
+    }
+
+    public Set<CastSource> getCastSources() {
+        return castSources;
     }
 
     void recordDecimalCast() {

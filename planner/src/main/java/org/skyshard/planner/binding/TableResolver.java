@@ -1,5 +1,7 @@
 package org.skyshard.planner.binding;
 
+import com.google.common.base.Ascii;
+import com.google.common.primitives.Doubles;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -66,6 +68,7 @@ final class TableResolver {
 
     private record ScopedNode(SqlNode node, @Nullable CommonTableName visible) {}
 
+    private final List<Relation.Scan> attachedScans = new ArrayList<>();
     private final PlanningContext context;
     private final SqlNode statement;
     private final ChunkMaps chunkMaps = new ChunkMaps();
@@ -260,7 +263,31 @@ final class TableResolver {
                             GeometryColumns.createStoredGeometry(table, bounds, List.copyOf(indexes.keySet()))));
         }
         Relation.Scan scan = new Relation.Scan(table, indexes, batches);
+        if (!batches.isEmpty()) {
+            attachedScans.add(scan);
+        }
         return new BoundQuery(scan, fields.subList(0, BoundsColumns.countVisibleColumns(table)));
+    }
+
+    /** Returns the first value that keeps {@code column} of an attached table from being numeric, with its row; null if there is none. */
+    @Nullable
+    String describeFirstText(Scalar column) {
+        for (Relation.Scan scan : attachedScans) {
+            Integer index = scan.indexes().get(column);
+            long rowNumber = 0;
+            for (Batch batch : index == null ? List.<Batch>of() : scan.batches()) {
+                for (int row = 0; row < batch.rowCount(); row++) {
+                    rowNumber++;
+                    if (batch.getColumn(Objects.requireNonNull(index)).getObject(row) instanceof String text
+                            && Doubles.tryParse(text.strip()) == null) {
+                        return "the column " + scan.table().columns().get(index).name() + " of "
+                                + scan.table().name() + " is text, since row " + rowNumber + " has '"
+                                + Ascii.truncate(text, 80, "...") + "'";
+                    }
+                }
+            }
+        }
+        return null;
     }
 
     private void addStoredPosition(TableSchema table, List<Field> fields) {

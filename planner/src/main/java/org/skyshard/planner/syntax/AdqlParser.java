@@ -120,6 +120,9 @@ public final class AdqlParser {
     private static SqlErrors.TokenException createSyntaxError(QueryText text, RecognitionException error) {
         Token token = error.getOffendingToken();
         int tokenNumber = Nodes.getTokenNumber(token);
+        if (tokenNumber > 2 && text.getToken(tokenNumber - 2).getType() != SqlLexer.INSERT) {
+            ForeignSyntax.checkInto(text.getToken(tokenNumber - 1));
+        }
         ForeignSyntax.checkUnexpected(token, text.getToken(tokenNumber + 1));
         Token previous = text.getToken(tokenNumber - 1);
         if (tokenNumber == 1

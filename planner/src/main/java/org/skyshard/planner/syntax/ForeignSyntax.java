@@ -54,7 +54,15 @@ final class ForeignSyntax {
     /** Throws a more helpful error than a syntax error at {@code token}, if there is one. */
     static void checkUnexpected(Token token, Token next) {
         checkPostfix(token);
+        checkInto(token);
         checkJoinType(token, next);
+    }
+
+    /** INTO is not reserved, so the grammar reads it as an alias, and fails at the next token. */
+    static void checkInto(Token token) {
+        if (token.getType() == SqlLexer.INTO) {
+            throw SqlErrors.create(token, "SELECT INTO is not supported; use CREATE TABLE mydb.NAME AS SELECT ...");
+        }
     }
 
     private static void checkPostfix(Token token) {

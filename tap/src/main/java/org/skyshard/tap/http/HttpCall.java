@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpHeaderValue;
 import org.eclipse.jetty.http.HttpStatus;
@@ -113,8 +114,10 @@ public final class HttpCall {
         return Request.getRemoteAddr(request);
     }
 
+    /** Combines repeated lines, as RFC 9110, section 5.3 does. */
     public @Nullable String getHeader(String name) {
-        return request.getHeaders().get(name);
+        HttpFields headers = request.getHeaders();
+        return headers.contains(name) ? String.join(", ", headers.getValuesList(name)) : null;
     }
 
     /** Returns the caller of a route that is not PUBLIC. */

@@ -1,10 +1,12 @@
 package org.skyshard.tap.protocol;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.ByteBuffer;
@@ -12,9 +14,11 @@ import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import javax.net.ssl.HttpsURLConnection;
@@ -32,8 +36,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Sends a result file with the bytes of a coordinator of an earlier version. Such a coordinator continues any partial download
  * with its own encoding, so no client may get the start of another while it can read the result. Thread-safe.
+ *
+ * @param readTimeout bounds each read of the body. The headers of a range can take a pass over the whole result.
  */
-public record DownloadRelay(TapBackend backend, PeerVerifier verifier) {
+public record DownloadRelay(TapBackend backend, PeerVerifier verifier, Duration readTimeout) {
     private static final Logger LOG = LoggerFactory.getLogger(DownloadRelay.class);
 
     /** Stops a loop if the peer's URL leads to an upgraded coordinator. */
@@ -55,7 +61,6 @@ public record DownloadRelay(TapBackend backend, PeerVerifier verifier) {
             TapHeaders.OVERFLOW,
             TapHeaders.ERROR_CODE);
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration READ_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration MEMBERSHIP_POLL_INTERVAL = Duration.ofMillis(200);
     private static final int BUFFER_BYTES = 64 << 10;
 
@@ -86,7 +91,7 @@ public record DownloadRelay(TapBackend backend, PeerVerifier verifier) {
                     continue;
                 }
                 try {
-                    copyResponse(connection, call);
+                    copyResponse(connection, call, peer);
                     return true;
                 } finally {
                     connection.disconnect();
@@ -110,7 +115,6 @@ public record DownloadRelay(TapBackend backend, PeerVerifier verifier) {
         connection.setRequestMethod(call.getMethod());
         connection.setInstanceFollowRedirects(false);
         connection.setConnectTimeout((int) CONNECT_TIMEOUT.toMillis());
-        connection.setReadTimeout((int) READ_TIMEOUT.toMillis());
         connection.setRequestProperty(RELAYED_HEADER, "true");
         for (String name : REQUEST_HEADERS) {
             Optional.ofNullable(call.getHeader(name)).ifPresent(value -> connection.setRequestProperty(name, value));
@@ -120,19 +124,28 @@ public record DownloadRelay(TapBackend backend, PeerVerifier verifier) {
             // An HTTP/1.0 client detects a truncated body only by its Content-Length, which a range has.
             connection.setRequestProperty("Range", "bytes=0-");
         }
-        waitForHeaders(connection, peer);
-        return connection;
-    }
-
-    /** A paused peer accepts the connection, so the wait also ends when that peer leaves the cluster. */
-    private void waitForHeaders(HttpURLConnection connection, NodeInfo peer)
-            throws IOException, GeneralSecurityException {
-        FutureTask<Integer> request = new FutureTask<>(() -> {
+        var _ = waitForPeer(peer, ChronoUnit.FOREVER.getDuration(), () -> {
             if (connection instanceof HttpsURLConnection secured) {
                 verifier.connectVerified(secured);
             }
             return connection.getResponseCode();
         });
+        return connection;
+    }
+
+    private int readBody(InputStream body, byte[] buffer, NodeInfo peer) throws IOException {
+        try {
+            return waitForPeer(peer, readTimeout, () -> body.read(buffer));
+        } catch (GeneralSecurityException e) {
+            throw new IOException(e);
+        }
+    }
+
+    /** A paused peer accepts the connection, so the wait for {@code read} also ends when that peer leaves the cluster. */
+    private int waitForPeer(NodeInfo peer, Duration timeout, Callable<Integer> read)
+            throws IOException, GeneralSecurityException {
+        FutureTask<Integer> request = new FutureTask<>(read);
+        Stopwatch stopwatch = Stopwatch.createStarted();
         Thread thread = Thread.startVirtualThread(request);
         try {
             while (!thread.join(MEMBERSHIP_POLL_INTERVAL)) {
@@ -140,8 +153,11 @@ public record DownloadRelay(TapBackend backend, PeerVerifier verifier) {
                         .noneMatch(node -> node.id().equals(peer.id()) && node.incarnation() == peer.incarnation())) {
                     throw new IOException(peer.id() + " has left the cluster before it answered");
                 }
+                if (stopwatch.elapsed().compareTo(timeout) > 0) {
+                    throw new SocketTimeoutException(peer.id() + " sent nothing for " + timeout.toSeconds() + " s");
+                }
             }
-            var _ = request.get();
+            return request.get();
         } catch (ExecutionException e) {
             Throwable cause = Objects.requireNonNull(e.getCause());
             Throwables.throwIfInstanceOf(cause, IOException.class);
@@ -155,7 +171,7 @@ public record DownloadRelay(TapBackend backend, PeerVerifier verifier) {
         }
     }
 
-    private static void copyResponse(HttpURLConnection connection, HttpCall call) throws IOException {
+    private void copyResponse(HttpURLConnection connection, HttpCall call, NodeInfo peer) throws IOException {
         int status = connection.getResponseCode();
         String entityTag = connection.getHeaderField("ETag");
         if (entityTag != null && !ResultIdentity.checkIfMatch(call, entityTag)) {
@@ -174,7 +190,7 @@ public record DownloadRelay(TapBackend backend, PeerVerifier verifier) {
                 ? connection.getInputStream()
                 : Objects.requireNonNullElse(connection.getErrorStream(), InputStream.nullInputStream())) {
             byte[] buffer = new byte[BUFFER_BYTES];
-            for (int length = body.read(buffer); length >= 0; length = body.read(buffer)) {
+            for (int length = readBody(body, buffer, peer); length >= 0; length = readBody(body, buffer, peer)) {
                 call.writeBody(ByteBuffer.wrap(buffer, 0, length), false);
                 sentByteCount += length;
             }

@@ -16,7 +16,7 @@
  * @typedef {{name: string, unit: string, numeric: boolean}} Field
  * @typedef {{release: string, overflow: boolean, fields: Field[], rowCount: number,
  *   readCells: (rowIndex: number, firstColumn: number, endColumn: number) => (string | null)[]}} Result
- * @typedef {(columns: number[], signal: AbortSignal) => Promise<Result>} SampleLoader
+ * @typedef {(columns: number[], signal: AbortSignal) => Promise<Result & {isSecondRun: boolean}>} SampleLoader
  */
 
 const AUTHORIZATION_KEY = "skyshard.authorization";

@@ -5,7 +5,7 @@ import { downloadFile, getServerMillis, sendRequest } from "./api.js";
 import { invalidateCatalog } from "./catalog.js";
 import { createClickHandler, createElement, createSpan, formatCount, formatDuration } from "./dom.js";
 import { loadQuery } from "./editor.js";
-import { MAX_PREVIEW_ROWS, claimResultPanel, clearResult, showError, showResult } from "./result.js";
+import { MAX_PREVIEW_ROWS, claimResultPanel, clearError, clearResult, showError, showResult } from "./result.js";
 import { createSampleLoader } from "./sample.js";
 import { readResult } from "./votable.js";
 
@@ -42,13 +42,21 @@ async function previewResult(job) {
   try {
     const result = await readResult(await sendRequest(`tap/async/${job.id}/results/${name}?RESPONSEFORMAT=votable/b2`));
     const body = new URLSearchParams({ QUERY: `SELECT * FROM myjobs."${job.id}"` });
-    const loadSample = partCount > 1 ? createSampleLoader(body, result.fields.length, null) : null;
+    const loadSample = partCount > 1 ? createSampleLoader(body, result.fields.length, null, false) : null;
     if (ownsPanel()) showResult(result, origin, "truncated by the job's MAXREC", loadSample);
   } catch (error) {
     if (!ownsPanel()) return;
     clearResult(`The result of job ${job.id} could not be read.`);
     showError(error);
   }
+}
+
+/** @type {(job: Job, format: string) => Promise<void>} */
+async function downloadResult(job, format) {
+  const errorPrefix = "The download of job ";
+  clearError(errorPrefix);
+  await downloadFile(`tap/async/${job.id}/results/result?RESPONSEFORMAT=${format}`, `${job.id}.${format.replace("votable", "vot")}`)
+    .catch(error => showError(`${errorPrefix}${job.id} failed: ${error.message}`));
 }
 
 /** @type {(label: string, action: () => Promise<unknown>) => HTMLElement} */
@@ -59,8 +67,7 @@ const createButton = (label, action) =>
 function createResultControls(job) {
   const options = Object.entries(FORMATS).map(([label, format]) => new Option(label, format));
   const menu = createElement("select", { ariaLabel: "Download format" }, ...options);
-  const download = createButton("Download", () => downloadFile(
-    `tap/async/${job.id}/results/result?RESPONSEFORMAT=${menu.value}`, `${job.id}.${menu.value.replace("votable", "vot")}`));
+  const download = createButton("Download", () => downloadResult(job, menu.value));
   const view = createButton("View", () => previewResult(job));
   view.hidden = job.row_count > MAX_PREVIEW_ROWS * MAX_PART_COUNT;
   return [view, menu, download];

@@ -3,8 +3,9 @@
 /** @import {Field, Result, SampleLoader} from "./api.js" */
 /** @typedef {{minimum: number, maximum: number, logarithmic: boolean, toPixel: (value: number) => number}} Axis */
 import { createSpan, formatCount, getElement } from "./dom.js";
-import { assignColors, findLightCurveColumns, foldTimes } from "./light-curve.js";
+import { assignColors, assignGradient, findLightCurveColumns, foldTimes } from "./light-curve.js";
 
+const SECOND_RUN = "the query, which ran again: TOP or RAND may have selected other rows";
 const BIN_COUNT = 60;
 const GRID_STEP_QUANTILE = 0.1;
 const MARGIN = { label: 34, right: 24, top: 12, bottom: 48 };
@@ -64,7 +65,7 @@ function getSample(loader, columns) {
   discardSample();
   const next = (sample = { columns, request: new AbortController(), rows: null, message: "Sampling the whole result… Select Table to cancel." });
   void loader(columns, next.request.signal)
-    .then(rows => ({ rows, message: `A uniform sample of ${formatCount(rows.rowCount, "row")} of the whole result` }),
+    .then(rows => ({ rows, message: `A uniform sample of ${formatCount(rows.rowCount, "row")} of ${rows.isSecondRun ? SECOND_RUN : "the whole result"}` }),
       error => ({ message: `The sample failed: ${error.message}` }))
     .then(outcome => Object.assign(next, outcome) === sample && drawPlot());
   return next;
@@ -205,7 +206,8 @@ function drawPlot() {
   const [xTexts, yTexts, colorTexts] = selections.map(column =>
     column === "" ? [] : readTexts(rows, source ? source.columns.indexOf(Number(column)) : Number(column)));
   const [xData, yData] = [xTexts, yTexts].map(texts => texts.map(parseFloat));
-  const series = assignColors(colorTexts);
+  const colorField = fields[Number(colorColumn.value)];
+  const series = (colorField.numeric && assignGradient(colorTexts)) || assignColors(colorTexts);
   for (const [label, color] of series.legend) legend.appendChild(createSpan("", label)).style.color = color;
   const period = findPeriod();
   context.scale(devicePixelRatio, devicePixelRatio);

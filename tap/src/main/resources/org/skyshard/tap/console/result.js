@@ -54,6 +54,11 @@ export function showError(error) {
   errorBox.hidden = false;
 }
 
+/** Hides the error if its message starts with `prefix`. @param {string} prefix @returns {void} */
+export function clearError(prefix) {
+  if (errorBox.textContent?.startsWith(prefix)) errorBox.hidden = true;
+}
+
 /**
  * @param {Result} result
  * @param {string} origin how the result was obtained

@@ -28,9 +28,10 @@ export async function fetchTablesHash(query, signal) {
  * @param {URLSearchParams | FormData} body the request for the whole result, which the loader takes over
  * @param {number} columnCount the result's columns, whose names may be repeated or generated
  * @param {?string} tablesHash of fetchTablesHash before the query ran, or null if it reads no personal table
+ * @param {boolean} isSecondRun false if `body` reads a stored result
  * @returns {SampleLoader}
  */
-export function createSampleLoader(body, columnCount, tablesHash) {
+export function createSampleLoader(body, columnCount, tablesHash, isSecondRun) {
   const query = String(body.get("QUERY")).replace(SEMICOLON_CONTEXT, token => (token === ";" ? "" : token));
   const aliases = Array.from({ length: columnCount }, (_, column) => `c${column}`);
   body.delete("MAXREC");
@@ -43,6 +44,6 @@ export function createSampleLoader(body, columnCount, tablesHash) {
     if (tablesHash !== null && tablesHash !== await fetchTablesHash(query, signal)) {
       throw new Error("a personal table of the query has changed since it ran; run it again");
     }
-    return rows;
+    return { ...rows, isSecondRun };
   };
 }

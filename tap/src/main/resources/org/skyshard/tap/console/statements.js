@@ -83,7 +83,7 @@ async function toggleQuery() {
     const result = await readResult(response);
     sessionStorage.removeItem(INTERRUPTION_KEY);
     if (result.release && !body.has("RELEASE")) body.set("RELEASE", result.release);
-    const loadSample = result.overflow ? createSampleLoader(body, result.fields.length, tablesHash) : null;
+    const loadSample = result.overflow ? createSampleLoader(body, result.fields.length, tablesHash, true) : null;
     // A job's preview that took the panel meanwhile can be opened again, unlike this result.
     claimResultPanel("");
     showResult(result, duration, "truncated: submit a job for all rows", loadSample);

@@ -598,6 +598,56 @@ class ConsoleTest {
     }
 
     @Test
+    void showsTheWholePlotOfASecondRunWithAColorScale() {
+        browser.resizeViewport(1280, 720);
+        runQuery("SELECT n AS x, n AS y, n / 2.0 AS z FROM generate_series(0, 24000) AS n");
+        browser.waitForText("#result-status", "20,000 rows");
+        browser.clickElement("#result-tabs [value=plot]");
+        browser.clickElement("#plot-color [value='2']");
+        browser.waitForText("#plot-legend", "12000");
+        browser.waitForText("#plot-note", "the query, which ran again");
+        assertThat(browser.countElements("#plot-legend span")).isEqualTo(5);
+        assertThat(
+                        browser.runScript(
+                                "return document.querySelector('#plot-canvas').getBoundingClientRect().bottom <= innerHeight - 10"))
+                .isEqualTo(true);
+    }
+
+    @Test
+    void namesAFailedDownloadAndClearsItsErrorAfterARepeat() {
+        browser.typeText("#sql", "SELECT 1");
+        browser.clickElement("#submit");
+        browser.waitForText(".job", "COMPLETED");
+        browser.runScript("""
+                const send = fetch;
+                window.fetch = (path, options) => {
+                  if (!path.includes('results/result')) return send(path, options);
+                  window.fetch = send;
+                  return Promise.reject(new TypeError('Failed to fetch'));
+                };
+                """);
+        browser.clickElement(".job .download");
+        browser.waitForText("#error", "The download of job");
+        browser.findElement(".job .download").sendKeys(Keys.ENTER);
+        await().atMost(Browser.TIMEOUT)
+                .until(() -> !browser.findElement("#error").isDisplayed());
+    }
+
+    @Test
+    void namesTheValueThatMakesAnUploadedCoordinateText() throws Exception {
+        Path file = Files.writeString(directory.resolve("malformed.csv"), "id,ra,dec\n1,10,0.5\n2,abc,1.5\n3,12,2.5\n");
+        browser.findElement("#upload-file").sendKeys(file.toString());
+        runQuery("SELECT CIRCLE('ICRS', u.ra, u.dec, 1) FROM TAP_UPLOAD.upload AS u");
+        browser.waitForText("#error", "the column ra of TAP_UPLOAD.upload is text, since row 2 has 'abc'");
+    }
+
+    @Test
+    void namesTheColumnOfAFailedCast() {
+        runQuery("SELECT CAST(ra AS REAL), CAST(o.dec * 1e9 AS SMALLINT) FROM dr1.object AS o");
+        browser.waitForText("#error", "to SMALLINT, in the column dec");
+    }
+
+    @Test
     void keepsThePlotReadableInALowWindow() {
         runQuery("SELECT * FROM (VALUES (1, 5), (2, 6)) AS t (x, y)");
         browser.waitForText("#result-status", "2 rows");
