@@ -96,6 +96,26 @@ class UploadRoutingTest {
         assertThat(shares.stream().mapToLong(Long::longValue).sum()).isBetween((long) TARGET_COUNT, 2L * TARGET_COUNT);
     }
 
+    /** The stage that adds the unmatched rows reads the upload a second time. */
+    @Test
+    void reservesNoMemoryForTheUploadOfARunningScan() throws IOException {
+        String sql =
+                "SELECT COUNT(o.object_id), COUNT(DISTINCT u.padding), MAX(o.g_psf_flux + o.r_psf_flux + o.i_psf_flux)"
+                        + " FROM TAP_UPLOAD.u AS u LEFT JOIN object AS o ON " + MATCH;
+        String id = client.submitJob(new TapQuery(sql, "csv").withUpload("u", upload));
+
+        await().atMost(TIMEOUT)
+                .until(() -> readProgress(id).path("completed_unit_count").asLong() > 0);
+
+        assertThat(readCounter("memory_job_scans_bytes")).isNotEmpty();
+        assertThat(sumCounter("memory_job_scans_bytes")).isLessThan(Files.size(upload) / 4);
+        client.waitForJob(id).checkCompleted();
+        try (TapResult result = client.openResult(id)) {
+            assertThat(result.readCsvRows().getFirst())
+                    .startsWith("" + matchPositions(targets, objects).size(), "" + TARGET_COUNT);
+        }
+    }
+
     @Test
     void readsOnlyTheChunksThatReceiveRows() throws IOException {
         List<Row> crowded = Collections.nCopies(TARGET_COUNT, objects.getFirst());

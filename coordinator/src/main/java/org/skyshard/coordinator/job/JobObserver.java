@@ -56,6 +56,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     private final PinnedVersions earlierPins;
 
     private final QueryMemory memory;
+    private final JobUploads uploads;
     private final SlotReservation reservation;
     private final Stopwatch executionTimer = Stopwatch.createUnstarted();
     private JobRecord started = JobRecord.getDefaultInstance();
@@ -71,10 +72,12 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
             CompletableFuture<JobRecord> creation,
             PinnedVersions earlierPins,
             QueryMemory memory,
+            JobUploads uploads,
             SlotReservation reservation) {
         ColumnFormats.checkColumns(storage.membership(), query.columns());
         this.reservation = reservation;
         this.memory = memory;
+        this.uploads = uploads;
         this.creation = creation;
         this.earlierPins = earlierPins;
         this.storage = storage;
@@ -111,6 +114,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         if (!hasMemory) {
             throw new QueryMemory.DeferralException();
         }
+        uploads.releaseLargeUploads(memory);
     }
 
     @Override

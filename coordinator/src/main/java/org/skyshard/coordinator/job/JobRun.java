@@ -203,7 +203,9 @@ final class JobRun implements Runnable {
         }
         Checkpointer.SavedState saved =
                 checkpointer.restoreState(record, System.nanoTime() - grantNanos < CHECKPOINT_TIMEOUT.toNanos());
-        executeQuery(record, readUploads(record, storage.files().readRequest(record)), saved, memory);
+        JobRequest request = storage.files().readRequest(record);
+        JobUploads uploads = new JobUploads(storage, record, request);
+        executeQuery(record, createQueryRequest(record, request, uploads), uploads, saved, memory);
     }
 
     private JobRecord readRecord() {
@@ -238,7 +240,11 @@ final class JobRun implements Runnable {
     }
 
     private void executeQuery(
-            JobRecord record, QueryRequest request, Checkpointer.@Nullable SavedState saved, QueryMemory memory)
+            JobRecord record,
+            QueryRequest request,
+            JobUploads uploads,
+            Checkpointer.@Nullable SavedState saved,
+            QueryMemory memory)
             throws InterruptedException {
         try (QueryRegistry.Registration registration = registerJob(record, request);
                 PreparedQuery planned = execution
@@ -260,6 +266,7 @@ final class JobRun implements Runnable {
                     creation,
                     JobStore.getPins(record),
                     memory,
+                    uploads,
                     reservation)) {
                 execution
                         .runner()
@@ -273,14 +280,14 @@ final class JobRun implements Runnable {
         }
     }
 
-    private QueryRequest readUploads(JobRecord record, JobRequest request) {
+    private QueryRequest createQueryRequest(JobRecord record, JobRequest request, JobUploads uploads) {
         Map<String, String> parameters = request.getParametersMap();
         return new QueryRequest(
                 record.getUser(),
                 execution.policy().get().limitRole(record.getUser(), UserRole.parseName(record.getRole())),
                 parameters.getOrDefault("QUERY", ""),
                 TapParameters.parseRowLimit(parameters),
-                JobRequests.readUploads(storage.files(), request),
+                uploads.tables,
                 parameters.getOrDefault("RELEASE", ""));
     }
 

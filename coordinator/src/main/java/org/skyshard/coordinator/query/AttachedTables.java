@@ -50,15 +50,17 @@ public final class AttachedTables implements TableProvider {
                 table.schema().columns().stream().map(ColumnSchema::type).toList(), table.batches());
     }
 
-    /** A stored table may be loaded again for each scan. The memory of an upload is reserved with its request. */
+    /** A stored table may be loaded again for each scan. The memory of an upload in the heap is reserved with its request. */
     @Override
     public long estimateCopiedBytes(TaskRequest request, Stage stage) {
         Map<String, AttachedTable> tables = tablesByQuery.getOrDefault(request.getQuery(), Map.of());
         return Stages.streamNodes(stage.getRoot())
                 .map(node -> tables.get(node.getScan().getTable()))
                 .filter(Objects::nonNull)
+                .filter(table -> table.batches() instanceof ReleasableBatches upload
+                        ? upload.isReleased()
+                        : !table.schema().name().startsWith(SchemaNames.TAP_UPLOAD + "."))
                 .map(AttachedTable::schema)
-                .filter(schema -> !schema.name().startsWith(SchemaNames.TAP_UPLOAD + "."))
                 .mapToLong(schema -> (long) schema.estimateBytes(schema.rowCount()))
                 .sum();
     }

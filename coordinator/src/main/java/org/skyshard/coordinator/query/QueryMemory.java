@@ -46,6 +46,7 @@ public final class QueryMemory implements AutoCloseable {
     private AdmissionQueue.@Nullable Ticket ticket;
 
     private boolean hasPlanSize;
+    private long retainedBytes;
 
     /** Covers the plan of a deferred scan until that is dropped. */
     private AdmissionQueue.@Nullable Ticket planningTicket;
@@ -92,6 +93,7 @@ public final class QueryMemory implements AutoCloseable {
     /** Requests the memory of a scan, and returns false if the scan must wait for it. */
     public boolean tryBeginScan(QueryPlan plan) {
         long planBytes = (long) BYTES_PER_PLAN_BYTE * plan.getSerializedSize();
+        retainedBytes = Math.max(textBytes, planBytes);
         boolean fitsAssumedSize = planBytes <= Math.max(ASSUMED_PLAN_BYTES, textBytes);
         if (!hasPlanSize && !(beganAsScan && fitsAssumedSize)) {
             planningTicket = ticket;
@@ -110,6 +112,11 @@ public final class QueryMemory implements AutoCloseable {
         }
         closePlanningTicket();
         return true;
+    }
+
+    /** Call this after {@link #tryBeginScan} has returned true, once the query holds no rows of its uploads. */
+    public void releaseUploadMemory() {
+        getTicket().reduceWeight(QueryMemoryBudget.computeWeight(retainedBytes));
     }
 
     private void closePlanningTicket() {

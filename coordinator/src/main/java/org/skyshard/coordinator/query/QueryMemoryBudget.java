@@ -32,18 +32,19 @@ public final class QueryMemoryBudget {
         largeQueries = queueFactory.apply(pool.createPartition(limitBytes / 2), SLOT_BYTES);
     }
 
-    private static int countSlots(long limitBytes) {
-        return Ints.saturatedCast(limitBytes / SLOT_BYTES);
+    /** Returns the weight of a ticket for {@code byteCount}. */
+    static int computeWeight(long byteCount) {
+        return Ints.saturatedCast(byteCount / SLOT_BYTES + 1);
     }
 
     /** The memory is reserved from the ticket's admission until it is closed. */
     public AdmissionQueue.Ticket requestMemory(String user, long byteCount) {
-        return selectQueue(byteCount).enqueueWeighted(user, countSlots(byteCount + SLOT_BYTES));
+        return selectQueue(byteCount).enqueueWeighted(user, computeWeight(byteCount));
     }
 
     /** As {@link #requestMemory}, but ahead of the waiting queries, for a job that has already executed. */
     AdmissionQueue.Ticket requestResumedMemory(String user, long byteCount) {
-        return selectQueue(byteCount).enqueueResumed(user, countSlots(byteCount + SLOT_BYTES));
+        return selectQueue(byteCount).enqueueResumed(user, computeWeight(byteCount));
     }
 
     private AdmissionQueue selectQueue(long byteCount) {

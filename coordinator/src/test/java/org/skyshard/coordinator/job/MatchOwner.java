@@ -176,6 +176,7 @@ final class MatchOwner implements SchedulerEnvironment {
                 CompletableFuture.completedFuture(record),
                 JobStore.getPins(record),
                 null,
+                null,
                 new SlotReservation(null))) {
             observer.handleAdmitted();
         }

@@ -12,6 +12,7 @@ import org.skyshard.cluster.file.FileReference;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AttachedTable;
+import org.skyshard.common.schema.TableSchema;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobRequest;
 import org.skyshard.coordinator.protocol.Payload;
@@ -67,7 +68,7 @@ public final class JobRequests {
             FileReferenceMessage file = files.writeRequestFile(
                     JobFiles.createName(jobId, JobFiles.UPLOAD_DIRECTORY, writeSequence),
                     StoredTables.encodeLazily(table));
-            request.addUploads(file).putUploadFileNames(getKey(table), file.getName());
+            request.addUploads(file).putUploadFileNames(getKey(table.schema()), file.getName());
         }
         return request.build();
     }
@@ -97,13 +98,25 @@ public final class JobRequests {
         Map<String, AttachedTable> tablesByKey = new LinkedHashMap<>();
         for (FileReferenceMessage file : request.getUploadsList()) {
             AttachedTable table = readUpload(files, file);
-            tablesByKey.put(getKey(table), table);
+            tablesByKey.put(getKey(table.schema()), table);
         }
         return List.copyOf(tablesByKey.values());
     }
 
-    private static String getKey(AttachedTable table) {
-        return table.schema().name().toLowerCase(Locale.ROOT);
+    /** Returns the upload that {@link #readUploads} returns with this schema. */
+    public static AttachedTable readUpload(JobFiles files, JobRequest request, TableSchema schema) {
+        String fileName = request.getUploadFileNamesMap().get(getKey(schema));
+        // A request of an earlier version does not list the names.
+        return request.getUploadsList().reversed().stream()
+                .filter(file -> fileName == null || file.getName().equals(fileName))
+                .map(file -> readUpload(files, file))
+                .filter(table -> getKey(table.schema()).equals(getKey(schema)))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static String getKey(TableSchema schema) {
+        return schema.name().toLowerCase(Locale.ROOT);
     }
 
     private static AttachedTable readUpload(JobFiles files, FileReferenceMessage file) {
