@@ -26,7 +26,7 @@ import org.skyshard.common.client.TapQuery;
 class WideScanTest {
     private static ProcessCluster cluster;
     private static TapClient client;
-    /** True for every row, and reads 200 columns. */
+    /** False for every row, and reads nearly all columns. */
     private static String wideCondition;
 
     @BeforeAll
@@ -54,11 +54,11 @@ class WideScanTest {
                         "--publish")
                 .getSuccessfulOutput();
         wideCondition = client
-                .fetchRows("SELECT TOP 200 column_name FROM TAP_SCHEMA.columns WHERE table_name = 'dr1.object'"
-                        + " AND column_name LIKE '%model_flux%'")
+                .fetchRows("SELECT column_name FROM TAP_SCHEMA.columns WHERE table_name = 'dr1.object'"
+                        + " AND datatype = 'float'")
                 .stream()
                 .map(List::getFirst)
-                .collect(Collectors.joining(", ", "COALESCE(", ", 0) < 1e38"));
+                .collect(Collectors.joining(", ", "COALESCE(", ", 0) > 1e38"));
     }
 
     @AfterAll
@@ -70,18 +70,18 @@ class WideScanTest {
     /** With the wide condition a stage has no prefilter, and so gives the expected rows. */
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
-            SELECT * FROM object WHERE MOD(object_id, 997) = 5 AND %s; 0.02
-            SELECT TOP 7 * FROM object WHERE %s ORDER BY pm_ra * pm_dec DESC, object_id; 0.03
-            SELECT * FROM object WHERE (MOD(object_id, 997) = 5 OR ra < 45 AND MOD(object_id, 3) = 0) AND %s; 0.5
-            SELECT o.*, d.mjd FROM object AS o JOIN detection AS d ON d.object_id = o.object_id WHERE MOD(o.object_id, 9973) = 5 AND %s; 0.5
-            SELECT o.*, d.mjd FROM object AS o JOIN detection AS d ON d.object_id = o.object_id WHERE MOD(d.detection_id, 19997) = 5 AND %s; 0.5
-            SELECT o.*, d.mjd FROM detection AS d LEFT JOIN object AS o ON d.object_id = o.object_id AND MOD(o.object_id, 9973) = 5 WHERE MOD(d.detection_id, 499) = 5 AND %s; 1.1
+            SELECT * FROM object WHERE MOD(object_id, 997) = 5 OR %s; 0.02
+            SELECT TOP 7 * FROM object WHERE NOT (%s) ORDER BY pm_ra * pm_dec DESC, object_id; 0.03
+            SELECT * FROM object WHERE (MOD(object_id, 997) = 5 OR ra < 45 AND MOD(object_id, 3) = 0) OR %s; 0.5
+            SELECT o.*, d.mjd FROM object AS o JOIN detection AS d ON d.object_id = o.object_id WHERE MOD(o.object_id, 9973) = 5 OR %s; 0.5
+            SELECT o.*, d.mjd FROM object AS o JOIN detection AS d ON d.object_id = o.object_id WHERE MOD(d.detection_id, 19997) = 5 OR %s; 0.5
+            SELECT o.*, d.mjd FROM detection AS d LEFT JOIN object AS o ON d.object_id = o.object_id AND MOD(o.object_id, 9973) = 5 WHERE MOD(d.detection_id, 499) = 5 OR %s; 1.1
             """)
     void readsOtherColumnsOnlyForSelectedRows(String sql, double maximumByteShare) throws IOException {
         long startBytes = readScanBytes();
         List<List<String>> expectedRows = client.fetchRows(sql.formatted(wideCondition));
         long fullBytes = readScanBytes() - startBytes;
-        List<List<String>> rows = client.fetchRows(sql.formatted("1 = 1"));
+        List<List<String>> rows = client.fetchRows(sql.formatted("1 = 0"));
         assertThat(rows.size()).isPositive().isEqualTo(expectedRows.size());
         assertThat(HashMultiset.create(rows).equals(HashMultiset.create(expectedRows)))
                 .isTrue();

@@ -113,7 +113,9 @@ final class LookupRunner implements ChunkTaskRunner {
                 // The indexes have already turned IDs and keys into rows.
                 if (!constraint.hasKeys()
                         && !constraint.getRouted().getRouting().hasKey()
-                        && (!constraint.hasIds() || rowsByChunk.isEmpty())) {
+                        && (!(constraint.hasIds()
+                                        || constraint.getRouted().getRouting().hasIdColumn())
+                                || rowsByChunk.isEmpty())) {
                     stageConstraints.add(
                             constraint.hasRouted()
                                     ? RowConstraints.readRoutedInput(constraint.getRouted(), task)

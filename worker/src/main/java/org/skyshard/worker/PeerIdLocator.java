@@ -18,6 +18,7 @@ import org.skyshard.exchange.protocol.ChunkServiceGrpc;
 import org.skyshard.exchange.protocol.LocateIdsRequest;
 import org.skyshard.exchange.task.UnindexedIds;
 import org.skyshard.ingest.partition.ReleaseRouter;
+import org.skyshard.plan.ChunkRouting;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.release.TableIndex;
 
@@ -27,7 +28,8 @@ record PeerIdLocator(Membership membership, RpcChannels channels, WorkerReleases
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
 
     @Override
-    public Map<Integer, ChunkRows> locateIds(ReleaseManifest manifest, TableSchema table, long[] keys) {
+    public Map<Integer, ChunkRows> locateIds(
+            ChunkRouting routing, ReleaseManifest manifest, TableSchema table, long[] keys) {
         TableIndex index = new TableIndex(table.getSliceTable(), 0);
         Map<Integer, LocateIdsRequest.Builder> requestsByShard = new HashMap<>();
         for (long key : keys) {

@@ -179,9 +179,8 @@ public final class QueryRunner {
         if (query.plan().getStagesList().stream()
                 .anyMatch(stage -> stage.getOutput().hasRouting())) {
             RoutingLocator locator = new RoutingLocator(bulkLocator, query.sources());
-            if (interactive && snapshot.getStagesCount() == 0) {
-                stageChunks.replaceAll(
-                        (id, chunks) -> locator.recordRows(query.plan().getStages(id), chunks));
+            if (snapshot.getStagesCount() == 0) {
+                stageChunks.replaceAll((id, chunks) -> locator.recordRows(query.plan(), id, chunks));
             }
             attachedTables.addRouter(
                     key, new ReleaseRouter(query.sources().getManifests(), locator, CONCURRENT_INDEX_REQUEST_COUNT));

@@ -11,6 +11,7 @@ import org.skyshard.coordinator.schedule.StageChunks;
 import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.ingest.partition.ReleaseRouter;
 import org.skyshard.plan.ChunkRouting;
+import org.skyshard.plan.QueryPlan;
 import org.skyshard.plan.RoutedInput;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
@@ -33,15 +34,20 @@ final class RoutingLocator implements ReleaseRouter.KeyLocator {
     }
 
     /**
-     * If an input is routed to the stage by an index key, returns chunks whose {@code rowsByChunk} is complete once that input
-     * is, so that a lookup need not read whole chunks. No routing stage of the query may have run before.
+     * If an input is routed to the stage by an ID or index key, returns chunks whose {@code rowsByChunk} is complete once that input
+     * is, so that its tasks need not read whole chunks. No routing stage of the query may have run before.
      */
-    StageChunks recordRows(Stage stage, StageChunks chunks) {
+    StageChunks recordRows(QueryPlan plan, int stageId, StageChunks chunks) {
+        Stage stage = plan.getStages(stageId);
         for (RoutedInput input : Stages.getRoutedInputs(stage)) {
             ChunkRouting routing = input.getRouting();
-            if (routing.hasKey() && chunks.rowsByChunk().isEmpty()) {
-                Target target = new Target(
-                        routing, LocatedRows.findOrphanTable(stage, routing.getTable()), new ConcurrentHashMap<>());
+            // The workers route the output of other stages, and report no rows.
+            boolean locatesIds = routing.hasIdColumn()
+                    && plan.getStages(input.getStage()).getKind() == Stage.Kind.SINGLE
+                    && input.getEstimatedRowCount() <= IdLocator.MAXIMUM_LOCATION_COUNT;
+            if ((routing.hasKey() || locatesIds) && chunks.rowsByChunk().isEmpty()) {
+                String orphanTable = locatesIds ? "" : LocatedRows.findOrphanTable(stage, routing.getTable());
+                Target target = new Target(routing, orphanTable, new ConcurrentHashMap<>());
                 targets.add(target);
                 return new StageChunks(
                         chunks.chunks(),
@@ -55,9 +61,12 @@ final class RoutingLocator implements ReleaseRouter.KeyLocator {
     }
 
     @Override
-    public Map<Integer, ChunkRows> locateIds(ReleaseManifest manifest, TableSchema table, long[] keys)
+    public Map<Integer, ChunkRows> locateIds(
+            ChunkRouting routing, ReleaseManifest manifest, TableSchema table, long[] keys)
             throws InterruptedException {
-        return locator.locateIds(sources.getRelease(table.name()), table, keys);
+        Map<Integer, ChunkRows> rowsByChunk = locator.locateIds(sources.getRelease(table.name()), table, keys);
+        addLocations(routing, rowsByChunk);
+        return rowsByChunk;
     }
 
     @Override
@@ -66,12 +75,18 @@ final class RoutingLocator implements ReleaseRouter.KeyLocator {
                 sources.getOwnIndexRelease(routing.getTable()),
                 new TableIndex(routing.getTable(), routing.getKey().getIndex()),
                 keys);
+        if (rowsByChunk != null) {
+            addLocations(routing, rowsByChunk);
+        }
+        return rowsByChunk;
+    }
+
+    private void addLocations(ChunkRouting routing, Map<Integer, ChunkRows> rowsByChunk) {
         for (Target target : targets) {
-            if (rowsByChunk != null && target.routing().equals(routing)) {
+            if (target.routing().equals(routing)) {
                 rowsByChunk.values().forEach(rows -> addRows(target, rows));
             }
         }
-        return rowsByChunk;
     }
 
     private void addRows(Target target, ChunkRows rows) {

@@ -7,7 +7,7 @@ import org.skyshard.exchange.protocol.ChunkRows;
 /**
  * The chunks that a stage needs after pruning.
  *
- * @param rowsByChunk the rows that an ID lookup needs; empty for any other stage
+ * @param rowsByChunk the rows that an index has located; any row of another chunk may be needed
  * @param estimatedRowCount the number of rows that the stage reads
  * @param estimatedByteCount the size of the columns that the stage reads in those rows
  * @param isLookup true if the stage reads a few rows for each of a short list of IDs or positions

@@ -129,7 +129,7 @@ final class TaskRequests {
             units.forEach((int unit) -> request.putStoredRows(unit, storedRows.apply(unit)));
         }
         StageChunks chunks = query.stageChunks().get(stage.id);
-        if (chunks != null && query.interactive() && !chunks.rowsByChunk().isEmpty()) {
+        if (chunks != null && !chunks.rowsByChunk().isEmpty()) {
             units.forEach((int chunk) -> {
                 ChunkRows rows = chunks.rowsByChunk().get(chunk);
                 if (rows != null) {

@@ -32,7 +32,8 @@ public final class ReleaseRouter implements ChunkRouter {
     /** Searches indexes. Its methods return the rows of the keys by chunk, with the key of each row. */
     public interface KeyLocator {
         /** Locates IDs of a partitioned table, or parent IDs of a child table. */
-        Map<Integer, ChunkRows> locateIds(ReleaseManifest manifest, TableSchema table, long[] keys)
+        Map<Integer, ChunkRows> locateIds(
+                ChunkRouting routing, ReleaseManifest manifest, TableSchema table, long[] keys)
                 throws InterruptedException;
 
         /** Locates keys of the routing's index. Returns null if there are several keys, with too many locations. */
@@ -136,7 +137,7 @@ public final class ReleaseRouter implements ChunkRouter {
         try {
             Map<Integer, ChunkRows> rowsByChunk = routing.hasKey()
                     ? locator.locateKeys(routing, keys)
-                    : locator.locateIds(manifests.getManifest(table.name()), table, keys);
+                    : locator.locateIds(routing, manifests.getManifest(table.name()), table, keys);
             return rowsByChunk != null
                     ? rowsByChunk.values().stream()
                     : Stream.of(

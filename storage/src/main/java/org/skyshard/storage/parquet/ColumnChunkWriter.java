@@ -65,6 +65,11 @@ final class ColumnChunkWriter {
             PageEntry dictionary,
             List<PageEntry> pages) {}
 
+    /** Receives a column chunk's {@code words[0, count)}, or the entries of its dictionary. It must not retain or modify the array. */
+    interface WordListener {
+        void acceptWords(long[] words, int count, boolean isDictionary, boolean hasNull);
+    }
+
     private final CountingOutputStream output;
     private int pageRowCount;
     private final ByteSink body = new ByteSink();
@@ -114,6 +119,11 @@ final class ColumnChunkWriter {
     }
 
     WrittenChunk writeChunk(ColumnSchema column, ColumnVector vector, int rowCount) throws IOException {
+        return writeChunk(column, vector, rowCount, (_, _, _, _) -> {});
+    }
+
+    WrittenChunk writeChunk(ColumnSchema column, ColumnVector vector, int rowCount, WordListener listener)
+            throws IOException {
         if (words.length < rowCount) {
             words = new long[rowCount];
             validity = Bitmaps.allocate(rowCount);
@@ -126,6 +136,11 @@ final class ColumnChunkWriter {
         boolean coded = arrays == null
                 && !(vector instanceof BooleanColumn || vector instanceof DecimalColumn)
                 && dictionary.tryBuild(words, valueCount);
+        listener.acceptWords(
+                coded ? dictionary.getEntries() : words,
+                coded ? dictionary.getSize() : valueCount,
+                coded,
+                valueCount < rowCount);
         SharedCodes sharing = coded && valueCount == rowCount && !(vector instanceof BytesColumn) ? sharedCodes : null;
         SharedCodes.Source codeSource = sharing == null ? null : sharing.adoptCodes(dictionary, words);
         AscendingCodes ascendingCodes = sharing == null || codeSource != null

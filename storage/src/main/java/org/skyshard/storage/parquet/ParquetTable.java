@@ -9,7 +9,10 @@ import org.skyshard.common.chunk.ColumnReader;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.storage.parquet.directory.DirectoryBlock;
 import org.skyshard.storage.parquet.directory.PageDirectory;
+import org.skyshard.storage.parquet.directory.ValueSet;
+import org.skyshard.storage.parquet.encoding.Checksums;
 import org.skyshard.storage.parquet.encoding.LittleEndian;
 import org.skyshard.storage.parquet.encoding.PageEntry;
 
@@ -93,11 +96,25 @@ public final class ParquetTable implements TableData {
     }
 
     /** Returns a numeric column chunk's dictionary. */
-    ColumnVector getEntryVector(int column, int rowGroup, int entryCount) {
+    public ColumnVector getEntryVector(int column, int rowGroup, int entryCount) {
         byte[] dictionary = (byte[]) getDictionary(column, rowGroup);
         return entryVectors.computeIfAbsent(
                 rowGroup * directory.getColumnCount() + column,
                 _ -> NumberDecoder.parseValues(getType(column), dictionary, entryCount));
+    }
+
+    /** Returns the values of a set, without its NULL. */
+    public ColumnVector readValueSet(ValueSet set) {
+        DirectoryBlock block = set.block();
+        byte[] body = new byte[block.length() + LittleEndian.PADDING];
+        try {
+            source.readPage(set.column(), 0, block.offset(), block.length(), body);
+            Checksums.verifyChecksum(
+                    "value set", block.offset(), block.checksum(), Checksums.computeCrc32c(body, 0, block.length()));
+        } catch (IOException e) {
+            throw source.reportCorruption(e);
+        }
+        return ValueSetWriter.decodeValues(getType(set.column()), body, set.valueCount());
     }
 
     Object getDictionary(int column, int rowGroup) {

@@ -34,6 +34,7 @@ import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.storage.parquet.ColumnChunkWriter.WrittenChunk;
 import org.skyshard.storage.parquet.directory.DirectoryRoot;
+import org.skyshard.storage.parquet.directory.ValueSet;
 import org.skyshard.storage.parquet.encoding.ByteSink;
 import org.skyshard.storage.parquet.encoding.Checksums;
 import org.skyshard.storage.parquet.encoding.SplitPageEncoder;
@@ -88,6 +89,7 @@ public final class ParquetWriter {
     private PageMetadata pageMetadata = new PageMetadata(SpillAllocator.createInHeap());
     private long pageIndexOffset;
     private @Nullable RowGroupSpill spill;
+    private @Nullable ValueSetWriter valueSets;
     private IntSequence childOffsets = IntSequence.EMPTY;
     private int rowGroupRowCount;
     private long rowCount;
@@ -134,6 +136,11 @@ public final class ParquetWriter {
     public void setTemporaryFile(FileChannel file, int groupRowCount) {
         spill = new RowGroupSpill(file, types, layout.bufferBytes / 3);
         rowGroupRowCount = groupRowCount;
+    }
+
+    /** Before the first row, makes an indexed file list the values of its columns that have few. */
+    public void enableValueSets() {
+        valueSets = new ValueSetWriter();
     }
 
     /** Before the first row, selects the memory for the metadata of pages, which grows with the file. */
@@ -184,9 +191,10 @@ public final class ParquetWriter {
     public FileEntry.Builder finishIndexed() throws IOException {
         writeRowGroup(buffer.build());
         PageDirectoryWriter directory = new PageDirectoryWriter(columns, writtenChunks);
-        byte[] bytes = directory
-                .writeBlocks(output, childOffsets, rowCopyWriter.getIndexBlocks())
-                .toByteArray();
+        List<ValueSet> sets = valueSets == null ? List.of() : valueSets.writeSets(output);
+        ByteSink root = directory.writeBlocks(output, childOffsets, rowCopyWriter.getIndexBlocks());
+        DirectoryRoot.appendValueSets(root, sets);
+        byte[] bytes = root.toByteArray();
         FileEntry.Builder entry = FileEntry.newBuilder()
                 .setRowCount(Math.toIntExact(rowCount))
                 .addAllColumns(directory.summarizeColumns())
@@ -296,7 +304,12 @@ public final class ParquetWriter {
     }
 
     private ColumnChunk writeChunk(int column, ColumnVector values, int groupRowCount) throws IOException {
-        WrittenChunk chunk = chunkWriter.writeChunk(columns.get(column), values, groupRowCount);
+        WrittenChunk chunk = chunkWriter.writeChunk(
+                columns.get(column), values, groupRowCount, (words, count, isDictionary, hasNull) -> {
+                    if (valueSets != null) {
+                        valueSets.addWords(column, types.get(column), words, count, isDictionary, hasNull);
+                    }
+                });
         pageMetadata.addChunk(chunk, layout.indexed);
         return chunk.metadata();
     }

@@ -24,7 +24,11 @@ public sealed interface RowConstraint {
     record Rows(String table, int[] rows) implements RowConstraint {}
 
     /** The column is not NULL, and its value converted to double is in the closed range. */
-    record Range(String table, int column, double minimum, double maximum) implements RowConstraint {}
+    record Range(String table, int column, double minimum, double maximum) implements RowConstraint {
+        public boolean intersectsBounds(double lowerBound, double upperBound) {
+            return lowerBound <= maximum && upperBound >= minimum;
+        }
+    }
 
     /** The row is in the sample. Prunes only within a chunk. */
     record Sample(String table, RowSample sample) implements RowConstraint {}

@@ -104,8 +104,8 @@ public final class RowPruner {
         PageDirectory pages = files.getDirectory(file);
         for (int page = 0, firstPage = 0; page <= pages.getPageCount(); page++) {
             if (page == pages.getPageCount()
-                    || !(pages.getMinimum(range.column(), page) <= range.maximum()
-                            && pages.getMaximum(range.column(), page) >= range.minimum())) {
+                    || !range.intersectsBounds(
+                            pages.getMinimum(range.column(), page), pages.getMaximum(range.column(), page))) {
                 if (firstPage < page) {
                     selectParents(
                             range.table(),

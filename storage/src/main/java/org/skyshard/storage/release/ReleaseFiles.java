@@ -33,10 +33,12 @@ import org.skyshard.storage.proto.FileEntry;
  * rename: the caller commits the files to its file store. Sources may reuse their arrays, and are not closed.
  */
 public final class ReleaseFiles {
+    private static final int CHILD_PAGE_ROW_COUNT = 4096;
+
     /** Small pages, because a one-row lookup reads one page of each column. */
     static final Layout PARENT_LAYOUT = new Layout(1024, 48 << 20, true);
 
-    static final Layout CHILD_LAYOUT = new Layout(4096, 48 << 20, true);
+    static final Layout CHILD_LAYOUT = new Layout(CHILD_PAGE_ROW_COUNT, 48 << 20, true);
 
     /** A row group is one page of each column, so that a search is one read. */
     private static final Layout INDEX_LAYOUT = new Layout(1024, 0, true);
@@ -146,6 +148,9 @@ public final class ReleaseFiles {
                 writer.setMetadataAllocator(allocator);
                 if (offsets.size() > 0) {
                     writer.setChildOffsets(offsets);
+                }
+                if (!layout.equals(INDEX_LAYOUT)) {
+                    writer.enableValueSets();
                 }
                 if (layout.bufferBytes() > 0 && writer.getBufferRowCount() < WIDE_ROW_GROUP_ROW_COUNT / 2) {
                     writer.setTemporaryFile(

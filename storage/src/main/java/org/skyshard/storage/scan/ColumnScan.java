@@ -1,5 +1,6 @@
 package org.skyshard.storage.scan;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -9,6 +10,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.function.ObjDoubleConsumer;
 import java.util.stream.IntStream;
@@ -45,9 +48,24 @@ final class ColumnScan implements ChunkScan {
     private final long segmentByteLimit;
     private final int columnCount;
     private final double[] sliceBytes;
-    private long seekCount;
+    private final Map<String, BitSet> childPages;
+    private final Map<String, RowSubset> subsets = new ConcurrentHashMap<>();
+    /** The bytes of the whole columns, plus those that cost as much as the scattered reads. */
+    private double addedCostBytes;
 
     ColumnScan(ScanStore store, ChunkRead chunkRead, String sliceTable, List<ScanDemand> demands, ScanSizes sizes) {
+        this(store, chunkRead, sliceTable, demands, sizes, Map.of());
+    }
+
+    /** @param childPages see {@link SelectedRows} */
+    ColumnScan(
+            ScanStore store,
+            ChunkRead chunkRead,
+            String sliceTable,
+            List<ScanDemand> demands,
+            ScanSizes sizes,
+            Map<String, BitSet> childPages) {
+        this.childPages = childPages;
         this.store = store;
         this.chunkRead = chunkRead;
         this.sliceTable = sliceTable;
@@ -58,7 +76,8 @@ final class ColumnScan implements ChunkScan {
             rowsByDemand.add(pruner.findRows(demand.constraints()));
             rows.or(rowsByDemand.getLast());
         }
-        Map<String, BitSet> columns = ScanDemand.uniteColumns(demands).sliceColumns();
+        ScanDemand union = ScanDemand.uniteColumns(demands);
+        Map<String, BitSet> columns = union.sliceColumns();
         List<String> childTables = columns.keySet().stream()
                 .filter(table -> !table.equals(sliceTable))
                 .toList();
@@ -66,7 +85,7 @@ final class ColumnScan implements ChunkScan {
         long rowCount = 1;
         for (Map.Entry<String, BitSet> entry : columns.entrySet()) {
             int tableRowCount = chunkRead.getPart(entry.getKey()).getRows().getRowCount();
-            byteCount += tableRowCount * estimateRowBytes(entry.getKey(), entry.getValue());
+            byteCount += tableRowCount * estimateRowBytes(chunkRead.getSchema(entry.getKey()), entry.getValue());
             rowCount += tableRowCount;
         }
         columnCount = columns.values().stream().mapToInt(BitSet::cardinality).sum();
@@ -80,6 +99,12 @@ final class ColumnScan implements ChunkScan {
         sliceBytes = new double[slices.size()];
         columns.forEach((table, indexes) -> addSliceBytes(slices, table, indexes));
         groupSlices(slices);
+        if (!slices.isEmpty()) {
+            union.wholeColumns()
+                    .forEach((table, indexes) ->
+                            addedCostBytes += chunkRead.getPart(table).getRows().getRowCount()
+                                    * estimateRowBytes(chunkRead.getSchema(table), indexes));
+        }
     }
 
     @Override
@@ -89,7 +114,7 @@ final class ColumnScan implements ChunkScan {
 
     @Override
     public long estimateCostBytes() {
-        return Arrays.stream(getSegmentBytes()).sum() + seekCount * store.seekCost.getBytes();
+        return Arrays.stream(getSegmentBytes()).sum() + Math.round(addedCostBytes);
     }
 
     @Override
@@ -97,6 +122,13 @@ final class ColumnScan implements ChunkScan {
         List<ScanSlice> slices = new ArrayList<>();
         return new ScanSegment(
                 store.planReads(segmentByteLimit, reads -> slices.addAll(planSlices(index, isActive, reads))), slices);
+    }
+
+    /** Returns the rows of {@code table} that have these indexes in the scan's slices. */
+    BitSet findRows(String table, BitSet indexes) {
+        return childPages.containsKey(table) && !indexes.isEmpty()
+                ? getSubset(table).findRows(indexes)
+                : indexes;
     }
 
     int getColumnCount() {
@@ -118,7 +150,8 @@ final class ColumnScan implements ChunkScan {
 
     /** As {@link #planSegment}, but adds to the reads of the caller. */
     List<ScanSlice> planSlices(int index, IntPredicate isActive, SegmentReads reads) {
-        SegmentData data = new SegmentData(chunkRead, new HashMap<>(), new HashMap<>());
+        SegmentData data = new SegmentData(
+                chunkRead, new HashMap<>(), new HashMap<>(), Maps.toMap(childPages.keySet(), this::getSubset));
         List<ScanSlice> slices = new ArrayList<>();
         BitSet demandIndexes = new BitSet();
         for (Slice slice : segments.get(index).slices) {
@@ -147,8 +180,14 @@ final class ColumnScan implements ChunkScan {
         chunkRead.close();
     }
 
-    private double estimateRowBytes(String table, BitSet columns) {
-        TableSchema schema = chunkRead.getSchema(table);
+    private RowSubset getSubset(String table) {
+        return subsets.computeIfAbsent(
+                table,
+                _ -> new RowSubset(new TablePages(chunkRead.getFiles(table))
+                        .findRows(Objects.requireNonNull(childPages.get(table)))));
+    }
+
+    static double estimateRowBytes(TableSchema schema, BitSet columns) {
         return (double) columns.stream()
                         .mapToLong(column -> schema.statistics().get(column).byteCount())
                         .sum()
@@ -160,7 +199,8 @@ final class ColumnScan implements ChunkScan {
         if (slices.isEmpty() || !chunkRead.getPart(table).hasRows()) {
             return;
         }
-        double rowBytes = estimateRowBytes(table, columns);
+        double rowBytes = estimateRowBytes(chunkRead.getSchema(table), columns);
+        double seekBytes = (double) columns.cardinality() * store.seekCost.getBytes();
         ChunkTable files = chunkRead.getFiles(table);
         int[] countedEndRows = new int[files.getFileCount()];
         for (int index = 0; index < slices.size(); index++) {
@@ -168,7 +208,9 @@ final class ColumnScan implements ChunkScan {
                 PageDirectory directory = files.getDirectory(range.file());
                 int firstRow = directory.getFirstRow(directory.findPage(range.firstRow()));
                 int endRow = directory.getFirstRow(directory.findPage(range.endRow() - 1) + 1);
-                seekCount += firstRow > countedEndRows[range.file()] ? columns.cardinality() : 0;
+                // A short gap costs no more than its bytes.
+                int gapRowCount = firstRow - countedEndRows[range.file()];
+                addedCostBytes += Math.clamp(gapRowCount * rowBytes, 0, seekBytes);
                 sliceBytes[index] += (endRow - Math.max(firstRow, countedEndRows[range.file()])) * rowBytes;
                 countedEndRows[range.file()] = endRow;
             }
@@ -196,9 +238,15 @@ final class ColumnScan implements ChunkScan {
         if (table.equals(sliceTable)) {
             return files.findFileRanges(slice.firstRow(), slice.endRow());
         }
-        return files.findFileRanges(
+        List<ChunkTable.FileRange> ranges = files.findFileRanges(
                 files.getChildOffset(slice.firstRow()),
                 slice.includesOrphans() ? files.getRowCount() : files.getChildOffset(slice.endRow()));
+        BitSet pages = childPages.get(table);
+        return pages == null
+                ? ranges
+                : ranges.stream()
+                        .flatMap(range -> new TablePages(files).intersectRange(range, pages).stream())
+                        .toList();
     }
 
     private BitSet findDemands(Slice slice, IntPredicate isActive) {

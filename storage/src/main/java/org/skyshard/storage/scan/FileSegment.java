@@ -62,9 +62,9 @@ final class FileSegment implements PageSource, RangeReader {
         uses.add(new ColumnCache.Use(column, scanCount, byteCount, missedBytes));
     }
 
-    /** Adds extents of the row copy, which are not worth caching. */
-    void addRecords(List<Extent> extents) {
-        findMissingRanges(extents).asRanges().forEach(range -> addPart(range, false));
+    /** Adds extents that count for no column. They are read through the page cache if {@code admitted}. */
+    void addExtents(List<Extent> extents, boolean admitted) {
+        findMissingRanges(extents).asRanges().forEach(range -> addPart(range, admitted));
     }
 
     /**

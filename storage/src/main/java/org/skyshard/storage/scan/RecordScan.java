@@ -82,13 +82,15 @@ final class RecordScan implements ChunkScan {
     public ScanSegment planSegment(int index, IntPredicate isActive) {
         int[] segmentRows = segments.get(index).fileRows;
         ScanFile file = (ScanFile) files.getSource(segments.get(index).file);
-        SegmentData data = new SegmentData(chunkRead, new HashMap<>(), Map.of());
+        SegmentData data = new SegmentData(chunkRead, new HashMap<>(), Map.of(), Map.of());
         SegmentReads segmentReads = store.planReads(segmentByteLimit, reads -> {
             FileSegment segment = new FileSegment(store, file, reads);
             PageDirectory directory = file.file.openDirectory(segment);
-            segment.addRecords(Arrays.stream(segmentRows)
-                    .mapToObj(row -> directory.findRowExtent(row, row + 1))
-                    .toList());
+            segment.addExtents(
+                    Arrays.stream(segmentRows)
+                            .mapToObj(row -> directory.findRowExtent(row, row + 1))
+                            .toList(),
+                    false);
             segment.finishPlan(maximumGapBytes);
             data.tables().put(table, new ParquetTable(directory, segment).openRowCopy(segmentRows));
         });

@@ -2,7 +2,6 @@ package org.skyshard.storage.scan;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
@@ -15,8 +14,6 @@ import org.skyshard.common.io.IoClass;
 import org.skyshard.storage.file.FileCache;
 import org.skyshard.storage.file.StorageOptions;
 import org.skyshard.storage.file.StorageOptions.ScanMode;
-import org.skyshard.storage.merge.ChunkTable;
-import org.skyshard.storage.pruning.RowConstraint;
 import org.skyshard.storage.release.ChunkRead;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.scan.SegmentReads.Source;
@@ -28,6 +25,7 @@ public final class ScanStore {
 
     final SeekCost seekCost = new SeekCost(System::nanoTime);
     public final ColumnCache columnCache;
+    public final ColumnSharing columnSharing = new ColumnSharing();
 
     private final FileCache files;
     private final ScanMode mode;
@@ -91,42 +89,6 @@ public final class ScanStore {
         }
     }
 
-    /**
-     * Opens a scan that includes the listed rows of a partitioned table, from its pages or its row copy, whichever costs less.
-     * The scan must not use row indexes.
-     */
-    public ChunkScan openRows(
-            ReleaseManifest manifest, int chunkId, ScanDemand demand, RowConstraint.Rows rows, ScanSizes sizes) {
-        String table = rows.table();
-        return createScan(manifest, chunkId, chunkRead -> {
-            ChunkScan pages = new ColumnScan(this, chunkRead, table, List.of(demand.withConstraint(rows)), sizes);
-            if (pages.estimateCostBytes() == 0
-                    || !demand.wholeColumns().isEmpty()
-                    || !demand.sliceColumns().keySet().stream().allMatch(table::equals)
-                    || !chunkRead.getFiles(table).hasRowCopy()) {
-                return pages;
-            }
-            ChunkScan records = new RecordScan(this, chunkRead, table, rows.rows(), sizes);
-            return records.estimateCostBytes() < pages.estimateCostBytes() ? records : pages;
-        });
-    }
-
-    /** Returns the parent rows of a chunk's child rows, with the parent row count for orphans. */
-    public BitSet findParentRows(ReleaseManifest manifest, int chunkId, String childTable, BitSet childRows) {
-        BitSet parents = new BitSet();
-        try (ChunkRead chunkRead = openChunkRead(manifest, chunkId)) {
-            int parentCount = manifest.getRowCount(
-                    chunkId, chunkRead.getSchema(childTable).parent());
-            for (int row = childRows.nextSetBit(0); row >= 0; ) {
-                ChunkTable children = chunkRead.getFiles(childTable);
-                int parent = children.findParent(row, parentCount);
-                parents.set(parent);
-                row = parent == parentCount ? -1 : childRows.nextSetBit(children.getChildOffset(parent + 1));
-            }
-        }
-        return parents;
-    }
-
     public FileCache getFileCache() {
         return files;
     }
@@ -181,7 +143,7 @@ public final class ScanStore {
         return throttle.isLimited() || !(isSelective ? admitted : source.isResident());
     }
 
-    private <T extends ChunkScan> T createScan(ReleaseManifest manifest, int chunkId, Function<ChunkRead, T> factory) {
+    <T> T createScan(ReleaseManifest manifest, int chunkId, Function<ChunkRead, T> factory) {
         ChunkRead chunkRead = openChunkRead(manifest, chunkId);
         try {
             return factory.apply(chunkRead);

@@ -7,8 +7,16 @@ import org.skyshard.common.chunk.ChunkData;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.storage.release.ChunkRead;
 
-/** A chunk read in which some tables and overlaps read from the buffers of one segment. */
-record SegmentData(ChunkRead chunkRead, Map<String, TableData> tables, Map<String, TableData> overlaps)
+/**
+ * A chunk read in which some tables and overlaps read from the buffers of one segment.
+ *
+ * @param subsets the only visible rows of some child tables
+ */
+record SegmentData(
+        ChunkRead chunkRead,
+        Map<String, TableData> tables,
+        Map<String, TableData> overlaps,
+        Map<String, RowSubset> subsets)
         implements ChunkData {
     @Override
     public int getChunkId() {
@@ -17,8 +25,10 @@ record SegmentData(ChunkRead chunkRead, Map<String, TableData> tables, Map<Strin
 
     @Override
     public TableData getTable(String table) {
-        TableData data = tables.get(table);
-        return data == null ? chunkRead.getTable(table) : data;
+        TableData loaded = tables.get(table);
+        TableData data = loaded == null ? chunkRead.getTable(table) : loaded;
+        RowSubset subset = subsets.get(table);
+        return subset == null ? data : subset.createView(data);
     }
 
     @Override
@@ -29,12 +39,12 @@ record SegmentData(ChunkRead chunkRead, Map<String, TableData> tables, Map<Strin
 
     @Override
     public int[] getChildOffsets(String childTable) {
-        return chunkRead.getChildOffsets(childTable);
+        return mapOffsets(childTable, chunkRead.getChildOffsets(childTable));
     }
 
     @Override
     public int[] getChildOffsets(String childTable, int firstParent, int endParent) {
-        return chunkRead.getChildOffsets(childTable, firstParent, endParent);
+        return mapOffsets(childTable, chunkRead.getChildOffsets(childTable, firstParent, endParent));
     }
 
     @Override
@@ -45,5 +55,10 @@ record SegmentData(ChunkRead chunkRead, Map<String, TableData> tables, Map<Strin
     @Override
     public <T> T getShared(Object key, Class<T> type, Supplier<T> supplier) {
         return chunkRead.getShared(key, type, supplier);
+    }
+
+    private int[] mapOffsets(String childTable, int[] offsets) {
+        RowSubset subset = subsets.get(childTable);
+        return subset == null ? offsets : subset.countPrecedingRows(offsets);
     }
 }

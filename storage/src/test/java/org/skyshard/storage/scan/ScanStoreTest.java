@@ -21,6 +21,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.DataType;
 import org.skyshard.common.chunk.ChunkData;
 import org.skyshard.common.chunk.Slice;
@@ -234,8 +235,12 @@ public class ScanStoreTest {
         try (ChunkStore store = new ChunkStore(root, StorageOptions.DEFAULTS.withScanMode(ScanMode.DIRECT))) {
             List<Object> values = new ArrayList<>();
             executeScan(
-                    store.getScanStore()
-                            .openRows(manifest, 0, createWideDemand(), new RowConstraint.Rows("parent", rows), SIZES),
+                    new SelectiveScans(store.getScanStore(), SIZES, manifest, "parent")
+                            .openRows(
+                                    0,
+                                    createWideDemand(),
+                                    new SelectedRows(RoaringBitmap.bitmapOf(rows), Map.of()),
+                                    false),
                     (data, slice) -> {
                         ColumnVector column = data.getTable("parent")
                                 .openColumn(39)

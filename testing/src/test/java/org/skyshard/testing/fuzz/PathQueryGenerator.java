@@ -60,6 +60,26 @@ final class PathQueryGenerator {
                     + ") AS r FROM target AS a, object AS b) AS p WHERE r <= %1$d",
             "SELECT COUNT(*), SUM(a.tract * b.detector) FROM object AS a JOIN object AS b ON MOD(a.tract, %1$d0) = b.tract");
 
+    /** Conditions that a prefilter can apply by itself, on plans that restrict what it may skip. */
+    private static final List<String> SELECTIVE_QUERIES = List.of(
+            "SELECT detection_id, flux + flux_err + mjd FROM detection WHERE visit_id = 3 * %1$d",
+            "SELECT detection_id, flux + flux_err + mjd FROM detection WHERE visit_id IS NULL OR visit_id + 1 = 100%1$d",
+            "SELECT detection_id, flux + flux_err + ra FROM detection WHERE MOD(detection_id, 19%1$d) = 7 AND detector > %1$d",
+            "SELECT d.detection_id, d.flux + d.flux_err + d.mjd FROM detection AS d JOIN visit AS v ON d.visit_id = v.visit_id WHERE MOD(v.visit_id, 3%1$d) = 1",
+            "SELECT d.detection_id, d.flux + d.flux_err + d.ra FROM detection AS d JOIN visit AS v ON d.visit_id = v.visit_id WHERE MOD(d.detection_id, 9%1$d0) + v.visit_id < 12",
+            "SELECT d.detection_id, d.flux + d.flux_err + d.ra FROM detection AS d JOIN visit AS v ON d.visit_id = v.visit_id AND d.detector = MOD(v.visit_id, 5) WHERE v.visit_id < %1$d",
+            "SELECT d.detection_id, d.flux + d.flux_err + d.ra FROM detection AS d LEFT JOIN visit AS v ON d.visit_id = v.visit_id AND v.visit_id > %1$d WHERE v.mjd IS NULL AND d.detector = 1",
+            "SELECT detection_id, flux + flux_err + ra FROM detection WHERE visit_id = (SELECT MAX(visit_id) - %1$d FROM visit)",
+            "SELECT d.detection_id, d.flux + d.flux_err + d.ra FROM detection AS d JOIN (VALUES (%1$d), (1%1$d)) AS n(low) ON d.visit_id BETWEEN n.low AND n.low + 1",
+            "SELECT d.detection_id, d.flux + d.flux_err + d.mjd FROM object AS o JOIN detection AS d ON d.object_id = o.object_id WHERE MOD(o.tract, 7) = %1$d AND MOD(d.detection_id, 101) = 3",
+            "SELECT COUNT(d.detection_id), SUM(d.flux + d.flux_err + d.mjd) FROM object AS o LEFT JOIN detection AS d ON d.object_id = o.object_id AND d.visit_id = 4 WHERE MOD(o.tract, 7) = %1$d GROUP BY o.object_id",
+            "SELECT COUNT(*), SUM(b.flux + b.flux_err + b.mjd) FROM detection AS a JOIN detection AS b ON a.object_id = b.object_id WHERE MOD(a.detection_id, 99%1$d) = 7",
+            "SELECT COUNT(*), SUM(flux + flux_err + mjd) FROM detection WHERE object_id IN (SELECT object_id FROM detection WHERE MOD(detection_id, 99%1$d) = 7)",
+            "SELECT r, x FROM (SELECT visit_id, flux + flux_err + mjd AS x, RANK() OVER (PARTITION BY object_id ORDER BY detection_id) AS r FROM detection WHERE object_id IS NOT NULL) AS a WHERE visit_id = %1$d",
+            "SELECT * FROM (SELECT detection_id, flux + flux_err + mjd AS x FROM detection WHERE detector <> 2 ORDER BY detection_id DESC LIMIT %1$d) AS a",
+            "SELECT COUNT(*), SUM(b.flux + b.ra) FROM object AS a JOIN object AS b ON " + DISTANCE
+                    + " < 0.00001 WHERE MOD(a.tract, 7) = %1$d");
+
     private static final List<String> QUERIES =
             Stream.concat(CURVE_QUERIES.stream(), OTHER_QUERIES.stream()).toList();
 
@@ -72,6 +92,10 @@ final class PathQueryGenerator {
 
     static GeneratedQuery generateCurveQuery(FuzzCatalog catalog, Choices choices) {
         return fillTemplate(catalog, choices, CURVE_QUERIES);
+    }
+
+    static GeneratedQuery generateSelectiveQuery(FuzzCatalog catalog, Choices choices) {
+        return fillTemplate(catalog, choices, SELECTIVE_QUERIES);
     }
 
     /** Returns a join within the overlap. Those in one pass can share their candidates. */

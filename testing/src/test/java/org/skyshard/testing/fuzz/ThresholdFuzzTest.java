@@ -106,15 +106,15 @@ class ThresholdFuzzTest {
                     // The round closes its engine, which must not stop the cluster.
                     return sql -> cluster.executeQuery(sql);
                 });
-                verifyPathRounds(
-                        (catalog, reference, seed) -> {
-                            cluster.loadWithAppend(
-                                    catalog,
-                                    reference,
-                                    ClusterShape.pick(seed, catalog).chunkBytes());
-                            return sql -> cluster.executeQuery(sql);
-                        },
-                        2);
+                FuzzEngine.Factory appendingFactory = (catalog, reference, seed) -> {
+                    cluster.loadWithAppend(
+                            catalog, reference, ClusterShape.pick(seed, catalog).chunkBytes());
+                    return sql -> cluster.executeQuery(sql);
+                };
+                verifyPathRounds(appendingFactory, 2);
+                new Fuzzer(readOptions(120), appendingFactory, System.out)
+                        .verifyGeneratorRounds(
+                                PathQueryGenerator::generateSelectiveQuery, seed -> new FuzzCatalog(seed, 40, 200));
             }
         }
 

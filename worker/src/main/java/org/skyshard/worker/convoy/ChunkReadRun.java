@@ -9,7 +9,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.executor.api.SharedScan;
 import org.skyshard.storage.scan.ChunkDemand;
@@ -34,7 +33,9 @@ final class ChunkReadRun {
 
     private final List<ScanDemand> demands = new ArrayList<>();
     private final Map<Integer, ScanSegment> segments = new ConcurrentHashMap<>();
-    private @Nullable RoaringBitmap selectedRows;
+    /** Opens the scan of a part that reads only some rows or columns of its task. */
+    private @Nullable Supplier<ChunkScan> selectiveScan;
+
     private @Nullable ChunkScan scan;
 
     /** Requires the scheduler's lock. {@code sharedScansByHash} receives a manifest hash. */
@@ -46,12 +47,16 @@ final class ChunkReadRun {
             demands.add(part.demand);
             sharedScans.add(sharedScansByHash.apply(task.getManifestHash()));
             int threadCount = sharedScans.getLast().length;
-            attachedScans.add(
-                    part.kind == TaskPart.Kind.PREFILTER
-                            ? new PrefilterRun(task, Objects.requireNonNull(task.late), threadCount)
-                            : task.beginChunk(task.numbers.getId(chunkNumber), threadCount));
+            if (part.kind == TaskPart.Kind.PREFILTER) {
+                PrefilterRun prefilter =
+                        Objects.requireNonNull(task.late).beginPrefilter(part, chunkNumber, threadCount);
+                attachedScans.add(prefilter);
+                selectiveScan = prefilter::openScan;
+            } else {
+                attachedScans.add(task.beginChunk(task.numbers.getId(chunkNumber), threadCount));
+            }
             if (part.kind == TaskPart.Kind.SELECTED_ROWS) {
-                selectedRows = Objects.requireNonNull(task.late).takeRows(chunkNumber);
+                selectiveScan = Objects.requireNonNull(task.late).beginSelectedRows(chunkNumber);
             }
         }
     }
@@ -68,7 +73,7 @@ final class ChunkReadRun {
     /** Returns the estimated size of each segment. */
     long[] openScan() {
         ScanTask first = attachedScans.getFirst().getTask();
-        scan = selectedRows == null
+        scan = selectiveScan == null
                 ? first.reader
                         .store()
                         .openScan(
@@ -76,7 +81,7 @@ final class ChunkReadRun {
                                         .mapToObj(this::describeDemand)
                                         .toList(),
                                 first.reader.sizes())
-                : first.reader.openRows(first.numbers.getId(chunkNumber), demands.getFirst(), selectedRows);
+                : selectiveScan.get();
         return scan.getSegmentBytes();
     }
 
@@ -116,7 +121,7 @@ final class ChunkReadRun {
     void closeScan() {
         for (AttachedScan attachedScan : attachedScans) {
             if (attachedScan instanceof PrefilterRun prefilter) {
-                prefilter.finishSlices(prefilter.getTask().numbers.getId(chunkNumber), failure == null);
+                prefilter.finishSlices(failure == null);
             }
         }
         if (scan != null) {

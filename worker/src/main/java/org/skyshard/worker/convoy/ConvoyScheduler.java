@@ -349,7 +349,7 @@ public final class ConvoyScheduler implements AutoCloseable {
             switch (attachedScan) {
                 case OpenPartial partial -> finishChunk(partial, partial.task.numbers.getId(chunkRead.chunk), run);
                 case PrefilterRun prefilter -> {
-                    prefilter.scheduleChunk(chunkRead.chunk, run.failure == null);
+                    prefilter.scheduleChunk(run.failure == null);
                     detachIfFullyScheduled(prefilter.getTask());
                 }
             }

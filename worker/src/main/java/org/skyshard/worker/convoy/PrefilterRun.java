@@ -1,38 +1,61 @@
 package org.skyshard.worker.convoy;
 
 import java.util.BitSet;
-import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.BitSetUtil;
-import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.api.FragmentInstance;
 import org.skyshard.storage.scan.ChunkScan;
+import org.skyshard.storage.scan.FilterScan;
+import org.skyshard.storage.scan.SelectedRows;
+import org.skyshard.worker.convoy.LateMaterialization.Selection;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Collects the rows of one chunk that pass a task's prefilter. After any failure the chunk is read whole, which reports the
- * failure if the task's own stage meets it.
+ * Runs one prefilter on one chunk. If its evaluation fails, the chunk keeps its earlier selection, so that the failure is reported
+ * only if the task's own stage meets it.
  */
 final class PrefilterRun implements AttachedScan {
     private static final Logger LOG = LoggerFactory.getLogger(PrefilterRun.class);
-    /** Other scans may share a read of all rows, so reading the selected ones must cost clearly less. */
-    private static final double MAXIMUM_COST_SHARE = 0.6;
 
     private final ScanTask task;
     private final LateMaterialization state;
+    private final PrefilterQueue queue;
+    private final int chunk;
+    private final Selection before;
     private final @Nullable FragmentInstance[] instances;
-    private final BitSet rows = new BitSet();
+    private final BitSet passedRows = new BitSet();
     private volatile boolean failed;
-    private @Nullable RoaringBitmap parentRows;
-    private long costBytes;
+    private @Nullable FilterScan filter;
+    private double fullCostBytes = 1;
+    private double filterCostBytes;
+    private Selection after;
 
-    PrefilterRun(ScanTask task, LateMaterialization state, int threadCount) {
+    PrefilterRun(
+            ScanTask task,
+            LateMaterialization state,
+            PrefilterQueue queue,
+            int chunk,
+            Selection before,
+            int threadCount) {
         this.task = task;
         this.state = state;
+        this.queue = queue;
+        this.chunk = chunk;
+        this.before = before;
+        after = before;
         instances = new FragmentInstance[threadCount];
+    }
+
+    ChunkScan openScan() {
+        int chunkId = task.numbers.getId(chunk);
+        int seekBytes = state.scans.getSeekBytes();
+        fullCostBytes = Math.max(seekBytes, state.scans.estimateFullCostBytes(chunkId, task.allRows.demand));
+        filter = queue.prefilter.scanFactory().openScan(chunkId, before.rows());
+        filterCostBytes = Math.max(seekBytes, filter.scan().estimateCostBytes());
+        return filter.scan();
     }
 
     @Override
@@ -44,7 +67,7 @@ final class PrefilterRun implements AttachedScan {
     public FragmentInstance getInstance(int threadIndex) {
         FragmentInstance instance = instances[threadIndex];
         if (instance == null) {
-            instance = state.fragment.createInstance((_, batch) -> addRows(batch));
+            instance = Objects.requireNonNull(queue.prefilter.fragment()).createInstance((_, batch) -> addRows(batch));
             instances[threadIndex] = instance;
         }
         return instance;
@@ -64,8 +87,8 @@ final class PrefilterRun implements AttachedScan {
         failed = true;
     }
 
-    /** Closes the instances and compares the costs. Call it after the last slice, without the scheduler's lock. */
-    void finishSlices(int chunk, boolean complete) {
+    /** Closes the instances and narrows the selection. Call it after the last slice and before closing the scan, without the scheduler's lock. */
+    void finishSlices(boolean complete) {
         if (!complete) {
             failed = true;
         }
@@ -80,29 +103,38 @@ final class PrefilterRun implements AttachedScan {
         }
         try {
             if (isActive()) {
-                compareCosts(chunk);
+                narrowSelection(Objects.requireNonNull(filter).rowMapping().apply(passedRows));
             }
         } catch (RuntimeException | Error e) {
             recordFailure(e);
         }
     }
 
-    /** Makes a readable chunk pending for the task's own stage. Requires the scheduler's lock. */
-    void scheduleChunk(int chunk, boolean readable) {
+    /** Passes a readable chunk on. Requires the scheduler's lock. */
+    void scheduleChunk(boolean readable) {
         if (readable) {
-            state.scheduleChunk(chunk, parentRows, costBytes);
+            LOG.debug(
+                    "a prefilter of query {} cost {} of {} bytes in chunk {}, and reduced its cost from {} to {}",
+                    task.running.getRequest().getQuery().getId(),
+                    filterCostBytes,
+                    fullCostBytes,
+                    chunk,
+                    before.cost(),
+                    after.cost());
+            state.finishPrefilter(queue, chunk, filterCostBytes / fullCostBytes, before, after);
         } else {
-            state.continueTrial();
+            state.dropChunk(queue, chunk);
         }
     }
 
-    private void compareCosts(int chunk) {
-        RoaringBitmap selected = BitSetUtil.bitmapOf(task.reader.findParentRows(chunk, state.table, rows));
-        selected.runOptimize();
-        try (ChunkScan selectedScan = task.reader.openRows(chunk, task.allRows.demand, selected);
-                ChunkScan fullScan = task.reader.openScan(chunk, List.of(task.allRows.demand))) {
-            costBytes = selectedScan.estimateCostBytes();
-            parentRows = costBytes <= MAXIMUM_COST_SHARE * fullScan.estimateCostBytes() ? selected : null;
+    private void narrowSelection(SelectedRows passed) {
+        SelectedRows rows = before.rows().intersectRows(passed);
+        if (rows.isEmpty()) {
+            after = new Selection(SelectedRows.NONE, 0);
+        } else if (!rows.equals(before.rows())) {
+            try (ChunkScan scan = state.openRows(chunk, rows)) {
+                after = new Selection(rows, scan.estimateCostBytes() / fullCostBytes);
+            }
         }
     }
 
@@ -110,7 +142,7 @@ final class PrefilterRun implements AttachedScan {
         long[] rowIds = ((LongColumn) batch.columns().getLast()).values();
         for (int index = 0; index < batch.rowCount(); index++) {
             // The low half of a row ID is the row's index in its chunk.
-            rows.set((int) rowIds[index]);
+            passedRows.set((int) rowIds[index]);
         }
     }
 }

@@ -2,6 +2,7 @@ package org.skyshard.worker.convoy;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.exchange.protocol.PrioritizeRequest;
@@ -41,7 +42,7 @@ final class ScanTask {
     private final Convoys convoys;
     private final boolean expensive;
     private final boolean sharing;
-    private final boolean wide;
+    private final List<ColumnCost> columns;
     private @Nullable OpenPartial openPartial;
     private long earlierPartialBytes;
 
@@ -64,12 +65,18 @@ final class ScanTask {
         numbers = new ChunkNumbers(lineage, reader.manifest()::getChunk, running.getUnits());
         chunkCount = running.getUnits().getCardinality();
         ScanDemand demand = ScanDemands.createDemand(stage);
-        List<ColumnCost> columns = reader.getColumnCosts(demand, running.getUnits());
+        columns = reader.getColumnCosts(demand, running.getUnits());
         ConvoyKey key = createKey(demand, columns, true);
-        wide = key.wide();
+
         allRows = new TaskPart(this, TaskPart.Kind.ALL_ROWS, demand, key, columns);
         unsharedRows = new TaskPart(this, TaskPart.Kind.ALL_ROWS, demand, createKey(demand, columns, false), columns);
-        late = LateMaterialization.create(this, columns, convoys);
+        reader.store().columnSharing.addScan(columns);
+        try {
+            late = LateMaterialization.create(this, columns, convoys);
+        } catch (RuntimeException | Error e) {
+            reader.store().columnSharing.removeScan(columns);
+            throw e;
+        }
     }
 
     ConvoyKey createKey(ScanDemand demand, List<ColumnCost> columns, boolean shared) {
@@ -95,7 +102,8 @@ final class ScanTask {
     List<TaskPart> listParts() {
         return late == null
                 ? List.of(allRows, unsharedRows)
-                : List.of(allRows, unsharedRows, late.prefilter, late.selectedRows);
+                : Stream.concat(Stream.of(allRows, unsharedRows), late.listParts().stream())
+                        .toList();
     }
 
     /** Makes the task's chunks pending. */
@@ -103,7 +111,7 @@ final class ScanTask {
         if (late == null) {
             convoys.addChunks(allRows, getChunkNumbers());
         } else {
-            late.addChunks(getChunkNumbers(), wide);
+            late.addChunks(getChunkNumbers());
         }
     }
 
@@ -112,8 +120,7 @@ final class ScanTask {
         RoaringBitmap removed = new RoaringBitmap();
         listParts().forEach(part -> removed.or(convoys.removeChunks(part, chunks)));
         if (late != null) {
-            removed.or(late.removeChunks(chunks));
-            late.continueTrial();
+            removed.or(late.removeChunks(chunks, removed));
         }
         return removed;
     }
@@ -126,16 +133,15 @@ final class ScanTask {
     }
 
     boolean needsChunkRead() {
-        return allRows.hasPendingChunks()
-                || unsharedRows.hasPendingChunks()
-                || late != null && (late.prefilter.hasUnfinishedChunks() || late.selectedRows.hasPendingChunks());
+        return allRows.hasPendingChunks() || unsharedRows.hasPendingChunks() || late != null && late.needsChunkRead();
     }
 
     /** Needs no lock. */
     void closeFragments() {
+        reader.store().columnSharing.removeScan(columns);
         fragment.close();
         if (late != null) {
-            late.fragment.close();
+            late.closeFragments();
         }
     }
 

@@ -11,9 +11,9 @@ final class TaskPart extends ScanRequest {
     enum Kind {
         /** Executes the task's stage on all rows that its constraints allow. */
         ALL_ROWS,
-        /** Executes its {@link Prefilter}. The chunk then moves to one of the other parts. */
+        /** Executes one of its prefilters, in chunk reads that no other task shares. The chunk then moves to another part. */
         PREFILTER,
-        /** Executes its stage on the rows that the prefilter selected, in chunk reads that no other task shares. */
+        /** Executes its stage on the rows that the prefilters have left, likewise unshared. */
         SELECTED_ROWS
     }
 

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.storage.parquet.encoding.ByteSink;
@@ -33,6 +34,8 @@ public final class DirectoryRoot {
 
     /** Empty from version 3 on. */
     final List<byte[]> residentBlocks;
+
+    final List<ValueSet> valueSets;
 
     private final byte[] blockLocations;
 
@@ -77,7 +80,14 @@ public final class DirectoryRoot {
             byte[] childOffsets = readBytes(input, offsetCount * Integer.BYTES);
             residentBlocks = List.of(readBytes(input, input.remaining()), childOffsets);
         }
-        blockLocations = readBytes(input, input.remaining());
+        // Only the count that follows the value sets makes the remainder no multiple of a block's size.
+        int setCount =
+                input.remaining() % DirectoryBlock.STORED_BYTES == 0 ? 0 : input.getInt(bytes.length - Integer.BYTES);
+        int setsStart = bytes.length - (setCount == 0 ? 0 : Integer.BYTES + setCount * ValueSet.STORED_BYTES);
+        blockLocations = readBytes(input, setsStart - input.position());
+        valueSets = IntStream.range(0, setCount)
+                .mapToObj(index -> ValueSet.parse(bytes, setsStart + index * ValueSet.STORED_BYTES))
+                .toList();
     }
 
     public static int chooseVersion(int childOffsetCount, boolean hasRowCopy) {
@@ -97,6 +107,14 @@ public final class DirectoryRoot {
         output.writeInt(shape.blockOffsetCount());
         blocks.forEach(block -> block.writeTo(output));
         return output;
+    }
+
+    /** Extends an encoded root. Version 0.5.0 takes the added bytes for blocks, which it never reads. */
+    public static void appendValueSets(ByteSink root, List<ValueSet> sets) {
+        if (!sets.isEmpty()) {
+            sets.forEach(set -> set.writeTo(root));
+            root.writeInt(sets.size());
+        }
     }
 
     int getBlockCount() {

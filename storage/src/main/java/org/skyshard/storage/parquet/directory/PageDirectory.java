@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.skyshard.common.DataType;
 import org.skyshard.storage.parquet.encoding.Checksums;
 import org.skyshard.storage.parquet.encoding.LittleEndian;
@@ -80,6 +81,10 @@ public final class PageDirectory {
 
     public int findRowGroup(int page) {
         return findInterval(shape.rowGroupFirstPages(), page);
+    }
+
+    public Optional<ValueSet> findValueSet(int column) {
+        return root.valueSets.stream().filter(set -> set.column() == column).findFirst();
     }
 
     public boolean hasRowCopy() {

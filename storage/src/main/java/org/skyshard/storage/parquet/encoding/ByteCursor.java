@@ -1,11 +1,11 @@
 package org.skyshard.storage.parquet.encoding;
 
 /** Reads the variable-length integers of a page. */
-final class ByteCursor {
+public final class ByteCursor {
     private final byte[] bytes;
     private int position;
 
-    ByteCursor(byte[] bytes, int position) {
+    public ByteCursor(byte[] bytes, int position) {
         this.bytes = bytes;
         this.position = position;
     }
@@ -16,7 +16,7 @@ final class ByteCursor {
         return position - length;
     }
 
-    long readVarint() {
+    public long readVarint() {
         long value = 0;
         for (int shift = 0; ; shift += 7) {
             byte next = bytes[position++];

@@ -1,0 +1,11 @@
+package org.skyshard.storage.scan;
+
+import java.util.BitSet;
+import java.util.function.Function;
+
+/**
+ * A scan for a filter, which narrows the rows of its chunk.
+ *
+ * @param rowMapping receives the row indexes, in the scan's slices, that have passed the filter. Call it before closing the scan.
+ */
+public record FilterScan(ChunkScan scan, Function<BitSet, SelectedRows> rowMapping) {}
