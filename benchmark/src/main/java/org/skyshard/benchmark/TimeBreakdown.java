@@ -43,7 +43,7 @@ record TimeBreakdown(
      */
     record WorkerUse(
             String id,
-            int lastScanCount,
+            double lastScanCount,
             double tailSeconds,
             double cores,
             double scanCores,
@@ -113,12 +113,18 @@ record TimeBreakdown(
                 .map(Completion::timeline)
                 .filter(timeline -> timeline.slowestWorkers().indexOf(id) == 0)
                 .toList();
+        boolean namesWorkers = scans.stream()
+                .anyMatch(scan -> !scan.timeline().slowestWorkers().isEmpty());
         Map<String, Long> increase = samples.ninetyPercent.subtractNode(id, samples.start);
         double nanos = samples.ninetyPercent.nanos() - samples.start.nanos();
         return new WorkerUse(
                 id,
-                lastScans.size(),
-                lastScans.stream().mapToDouble(ScanTimeline::computeTailSeconds).sum(),
+                namesWorkers ? lastScans.size() : Double.NaN,
+                namesWorkers
+                        ? lastScans.stream()
+                                .mapToDouble(ScanTimeline::computeTailSeconds)
+                                .sum()
+                        : Double.NaN,
                 getValue(increase, "cpu_nanos") / nanos,
                 getValue(increase, "scan_nanos") / nanos,
                 getValue(increase, "disk_read_busy_nanos") / nanos,

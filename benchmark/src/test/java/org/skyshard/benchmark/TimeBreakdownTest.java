@@ -47,6 +47,7 @@ class TimeBreakdownTest {
 
         assertThat(formatTables(breakdown))
                 .contains("object 9.00 9.00 - - 8.00 - - 1.00")
+                .contains("median - - ")
                 .contains("needs - s of the workers' cores and - s of their disks");
     }
 
