@@ -206,7 +206,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
                         case Route.Local _ -> "synchronous queries run on this coordinator again";
                         case Route.Forward forward ->
                             "this coordinator is cut off; it forwards synchronous queries to "
-                                    + forward.peer().id();
+                                    + forward.peer().id() + ", because " + selector.describeCause();
                         case Route.Redirect redirect ->
                             "no node answers; this coordinator redirects synchronous queries to "
                                     + redirect.peer().id();

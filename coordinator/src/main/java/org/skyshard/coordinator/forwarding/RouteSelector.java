@@ -1,7 +1,6 @@
 package org.skyshard.coordinator.forwarding;
 
 import com.google.common.collect.Iterables;
-import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,15 +10,12 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.release.ReleaseCatalog;
-import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.coordinator.node.NodeHealth;
-import org.skyshard.coordinator.protocol.ConnectivityRequest;
-import org.skyshard.coordinator.protocol.ForwardingServiceGrpc;
 
 /**
- * Decides whether this coordinator is cut off. Silent workers alone do not show that, since they may be down: a peer must
- * reach them. For one thread.
+ * Decides whether this coordinator is cut off. Silent workers alone do not show that, since they may be down or paused:
+ * they must stay silent after a peer has reached them. For one thread.
  */
 final class RouteSelector {
     /** A probe that is pending for this long makes the selector probe other nodes too. */
@@ -31,12 +27,14 @@ final class RouteSelector {
     /** For this long after a partition the timeout is halved, because a flapping link restarts it again and again. */
     private static final Duration FLAPPING_PERIOD = Duration.ofSeconds(10);
 
-    private static final Duration PEER_TIMEOUT = Duration.ofMillis(600);
+    /** How long the links to one failure domain must have failed. Until then, replicas in other domains serve its chunks. */
+    static final Duration SINGLE_DOMAIN_TIMEOUT = Duration.ofSeconds(1);
+
     private static final int SAMPLED_WORKER_COUNT = 4;
 
     private final NodeInfo localNode;
     private final Membership membership;
-    private final RpcChannels channels;
+    private final LinkChecks links;
     private final ReleaseCatalog catalog;
     private final NodeHealth health;
     private long cutOffNanos = System.nanoTime() - FLAPPING_PERIOD.toNanos();
@@ -49,7 +47,7 @@ final class RouteSelector {
             NodeHealth health) {
         this.localNode = localNode;
         this.membership = membership;
-        this.channels = channels;
+        this.links = new LinkChecks(channels, health);
         this.catalog = catalog;
         this.health = health;
     }
@@ -81,6 +79,13 @@ final class RouteSelector {
                 .orElse(Route.LOCAL);
     }
 
+    /** Describes the evidence for the latest route to a peer. */
+    String describeCause() {
+        return isReleaseUnknown()
+                ? "it cannot pin the current release"
+                : "it does not reach " + sampleWorkerIds(listUnreachableWorkers());
+    }
+
     private Duration getSilenceTimeout() {
         return System.nanoTime() - cutOffNanos < FLAPPING_PERIOD.toNanos()
                 ? SILENCE_TIMEOUT.dividedBy(2)
@@ -103,8 +108,7 @@ final class RouteSelector {
         // A peer's probe starts later than the first worker's, and asking a silent peer would delay the redirection.
         Set<String> slowIds = health.listSilentNodes(getSilenceTimeout().dividedBy(2));
         for (NodeInfo peer : answeringPeers) {
-            // Checked again afterwards, because the workers may only have been slow.
-            if (!slowIds.contains(peer.id()) && lacksConnectivity() && isPeerConnected(peer) && lacksConnectivity()) {
+            if (!slowIds.contains(peer.id()) && needsForwarding(peer)) {
                 return new Route.Forward(peer);
             }
         }
@@ -119,37 +123,62 @@ final class RouteSelector {
                 .orElse(Route.LOCAL);
     }
 
+    private boolean needsForwarding(NodeInfo peer) {
+        List<NodeInfo> suspects = listSilentWorkers(SUSPICION_DELAY);
+        if (hasSeveralWorkers(suspects)) {
+            sampleWorkerIds(suspects).forEach(workerId -> links.startCheck(peer, workerId));
+        }
+        // Checked again afterwards, because the peer may take long to answer.
+        return isCutOff() && links.isPeerConnected(peer, sampleWorkerIds(listUnreachableWorkers())) && isCutOff();
+    }
+
+    private boolean isCutOff() {
+        return isReleaseUnknown() || !listUnreachableWorkers().isEmpty();
+    }
+
     private boolean lacksConnectivity() {
-        return isReleaseUnknown() || !sampleSilentWorkers().isEmpty();
+        return isReleaseUnknown() || hasSeveralWorkers(listSilentWorkers(getSilenceTimeout()));
     }
 
     private boolean isReleaseUnknown() {
         return catalog.isPinningBlocked(getSilenceTimeout());
     }
 
-    /** Returns nothing if only one of several workers is silent, because other replicas then serve its chunks. */
-    private List<String> sampleSilentWorkers() {
-        Set<String> silentIds = health.listSilentNodes(getSilenceTimeout());
-        List<NodeInfo> workers = membership.getWorkers();
-        List<String> sample = shuffleNodes(workers).stream()
-                .map(NodeInfo::id)
-                .filter(silentIds::contains)
-                .limit(SAMPLED_WORKER_COUNT)
+    /** Returns the workers whose links have failed. One is enough if another worker is down, since both may hold a chunk. */
+    private List<NodeInfo> listUnreachableWorkers() {
+        List<NodeInfo> silentWorkers = listSilentWorkers(getSilenceTimeout());
+        if (!hasSeveralWorkers(silentWorkers)) {
+            return List.of();
+        }
+        Duration timeout = countFailureDomains(silentWorkers) == 1 && countFailureDomains(membership.getWorkers()) > 1
+                ? SINGLE_DOMAIN_TIMEOUT
+                : getSilenceTimeout().dividedBy(2);
+        return silentWorkers.stream()
+                .filter(worker -> links.hasFailedLink(worker.id(), timeout))
                 .toList();
-        return sample.size() < Math.min(2, workers.size()) ? List.of() : sample;
     }
 
-    private boolean isPeerConnected(NodeInfo peer) {
-        try {
-            return ForwardingServiceGrpc.newBlockingStub(channels.getChannel(peer, PriorityClass.INTERACTIVE))
-                    .withDeadlineAfter(PEER_TIMEOUT)
-                    .checkConnectivity(ConnectivityRequest.newBuilder()
-                            .addAllWorkerIds(sampleSilentWorkers())
-                            .build())
-                    .getConnected();
-        } catch (StatusRuntimeException _) {
-            return false;
-        }
+    private List<NodeInfo> listSilentWorkers(Duration duration) {
+        Set<String> silentIds = health.listSilentNodes(duration);
+        return membership.getWorkers().stream()
+                .filter(worker -> silentIds.contains(worker.id()))
+                .toList();
+    }
+
+    /** One of several workers does not count, because other replicas serve its chunks. */
+    private boolean hasSeveralWorkers(List<NodeInfo> workers) {
+        return workers.size() >= Math.clamp(membership.getWorkers().size(), 1, 2);
+    }
+
+    private static long countFailureDomains(List<NodeInfo> workers) {
+        return workers.stream().map(NodeInfo::failureDomain).distinct().count();
+    }
+
+    private static List<String> sampleWorkerIds(List<NodeInfo> workers) {
+        return shuffleNodes(workers).stream()
+                .limit(SAMPLED_WORKER_COUNT)
+                .map(NodeInfo::id)
+                .toList();
     }
 
     private static List<NodeInfo> shuffleNodes(List<NodeInfo> nodes) {

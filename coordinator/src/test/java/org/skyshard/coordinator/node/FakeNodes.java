@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
@@ -34,20 +35,25 @@ public final class FakeNodes implements Membership, AutoCloseable {
     public final NodeHealth health = new NodeHealth(configuration, localNode, new Counters(), this, channels);
     private final Map<String, NodeInfo> nodes = new ConcurrentSkipListMap<>();
     private final Map<NodeInfo, RpcServer> servers = new HashMap<>();
-    private final Set<NodeInfo> silentNodes = ConcurrentHashMap.newKeySet();
+    private final Map<NodeInfo, CompletableFuture<Void>> resumptions = new ConcurrentHashMap<>();
     private final Set<NodeInfo> expiredNodes = ConcurrentHashMap.newKeySet();
 
     /** Registers a new incarnation of {@code nodeId}. The connections of an earlier one stay open. */
     public NodeInfo startNode(String nodeId, NodeRole role, BindableService... services) {
+        return startNode(nodeId, role, nodeId, services);
+    }
+
+    public NodeInfo startNode(String nodeId, NodeRole role, String failureDomain, BindableService... services) {
         RpcServer server = new RpcServer(nodeId, "127.0.0.1", 0, null);
-        NodeInfo node = new NodeInfo(nodeId, role, servers.size(), "127.0.0.1", server.getPort(), nodeId, 1, 1, "");
+        NodeInfo node =
+                new NodeInfo(nodeId, role, servers.size(), "127.0.0.1", server.getPort(), failureDomain, 1, 1, "");
         List.of(services).forEach(server::addService);
         server.addService(new TaskServiceGrpc.TaskServiceImplBase() {
             @Override
             public void updateLeases(LeaseRequest request, StreamObserver<LeaseResponse> observer) {
-                if (!silentNodes.contains(node)) {
-                    RpcErrors.sendResponse(observer, LeaseResponse::getDefaultInstance);
-                }
+                var _ = resumptions
+                        .getOrDefault(node, CompletableFuture.completedFuture(null))
+                        .thenRun(() -> RpcErrors.sendResponse(observer, LeaseResponse::getDefaultInstance));
             }
         });
         servers.put(node, server);
@@ -82,7 +88,12 @@ public final class FakeNodes implements Membership, AutoCloseable {
     }
 
     public void silenceNode(NodeInfo node) {
-        silentNodes.add(node);
+        resumptions.putIfAbsent(node, new CompletableFuture<>());
+    }
+
+    /** A silenced node answers its pending and later probes. */
+    public void resumeNode(NodeInfo node) {
+        resumptions.remove(node).complete(null);
     }
 
     @Override
