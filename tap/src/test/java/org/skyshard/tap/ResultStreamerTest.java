@@ -3,6 +3,7 @@ package org.skyshard.tap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.reflect.Reflection;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -210,6 +211,43 @@ class ResultStreamerTest {
 
     @Test
     void admitsANarrowResultWhileASecondWideOneIsQueued() throws Exception {
+        MemoryPool downloads = MemoryPool.createStandalone(72 << 20);
+        CompletableFuture<Void> reading = new CompletableFuture<>();
+        CompletableFuture<Void> stalled = new CompletableFuture<>();
+        CompletableFuture<Thread> queuedThread = new CompletableFuture<>();
+        FakeResult wide = createWideResult(3);
+        try (ResultStreamer streamer = createStreamer(downloads);
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            long narrowChecksum = computeChecksum(streamer, "bob", createResult(600), ResultFormat.CSV, () -> {});
+            Future<Long> first =
+                    executor.submit(() -> computeChecksum(streamer, "alice", wide, ResultFormat.VOTABLE, () -> {
+                        stalled.complete(null);
+                        reading.join();
+                    }));
+            try {
+                assertThat(stalled).succeedsWithin(TIMEOUT);
+                Future<Long> second = executor.submit(() -> {
+                    queuedThread.complete(Thread.currentThread());
+                    return computeChecksum(streamer, "carol", wide, ResultFormat.VOTABLE, reading::join);
+                });
+                await().atMost(TIMEOUT).until(() -> queuedThread.join().getState().name().endsWith("WAITING"));
+
+                assertThat(executor.submit(
+                                () -> computeChecksum(streamer, "bob", createResult(600), ResultFormat.CSV, () -> {})))
+                        .succeedsWithin(TIMEOUT)
+                        .isEqualTo(narrowChecksum);
+
+                reading.complete(null);
+                assertThat(second).succeedsWithin(TIMEOUT).isEqualTo(first.get());
+            } finally {
+                reading.complete(null);
+            }
+        }
+        assertThat(downloads.getReservedBytes()).isZero();
+    }
+
+    @Test
+    void admitsASmallReservationWhileASecondLargeOneIsQueued() throws Exception {
         BufferBudget budget = new BufferBudget(MemoryPool.createStandalone(72 << 20));
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
                 var _ = budget.reserveBytes("alice", 48 << 20);
@@ -228,8 +266,9 @@ class ResultStreamerTest {
         verifyDownloadsBesideStalledClient(createWideResult(3), format);
     }
 
+    /** FITS limits a row to 32 KiB, so its download must be refused without keeping memory. */
     @ParameterizedTest
-    @EnumSource(value = ResultFormat.class, mode = EnumSource.Mode.EXCLUDE, names = "FITS")
+    @EnumSource(ResultFormat.class)
     void completesOtherDownloadsBesideAStalledOneOfLongRows(ResultFormat format) throws IOException {
         Random random = new Random(1);
         List<FakeResult> rows = IntStream.range(0, 5)
@@ -239,11 +278,19 @@ class ResultStreamerTest {
                                 .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
                                 .toString()))
                 .toList();
-        verifyDownloadsBesideStalledClient(
-                new FakeResult(
-                        rows.getFirst().columns(),
-                        rows.stream().map(row -> row.batches().getFirst()).toList()),
-                format);
+        FakeResult result = new FakeResult(
+                rows.getFirst().columns(),
+                rows.stream().map(row -> row.batches().getFirst()).toList());
+        if (format != ResultFormat.FITS) {
+            verifyDownloadsBesideStalledClient(result, format);
+            return;
+        }
+        MemoryPool downloads = MemoryPool.createStandalone(72 << 20);
+        try (ResultStreamer streamer = createStreamer(downloads)) {
+            assertThatThrownBy(() -> computeChecksum(streamer, "anonymous", result, format, () -> {}))
+                    .hasMessageContaining("the limits for FITS");
+            assertThat(downloads.getReservedBytes()).isZero();
+        }
     }
 
     /** The first client reads nothing, and the measurement does not end, until the second download is complete. */

@@ -2,6 +2,7 @@ package org.skyshard.tap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import java.io.ByteArrayInputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -22,14 +23,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class UploadThreadTest extends ServerFixture {
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void accessesTheFilesOfARequestOnlyOnPlatformThreads(boolean isChunked, @TempDir Path outputDirectory)
+    @CsvSource({"false, true", "true, true", "false, false", "true, false"})
+    void accessesTheFilesOfARequestOnlyOnPlatformThreads(boolean isChunked, boolean isValidQuery, @TempDir Path outputDirectory)
             throws Exception {
         startServer(null);
-        String query = "x".repeat(20_000);
+        String query = isValidQuery ? "upload" : "x".repeat(20_000);
         String part = "--b\r\nContent-Disposition: form-data; name=\"%s\"\r\n\r\n%s\r\n";
         byte[] body = (part.formatted("QUERY", query)
-                        + part.formatted("UPLOAD", "a,param:file")
+                        + part.formatted("UPLOAD", "a,param:file" + ";".repeat(isValidQuery ? 20_000 : 0))
                         + part.formatted("file", "id\n" + "123456789\n".repeat(100_000))
                         + "--b--\r\n")
                 .getBytes(StandardCharsets.UTF_8);
@@ -48,7 +49,8 @@ class UploadThreadTest extends ServerFixture {
                                     : BodyPublishers.ofByteArray(body))
                     .build();
             HttpResponse<String> response = http.send(request, BodyHandlers.ofString());
-            assertThat(response.body()).contains("cannot parse xxx");
+            assertThat(response.statusCode()).as(response::body).isEqualTo(isValidQuery ? 200 : 400);
+            assertThat(response.body()).contains(isValidQuery ? "<FIELD" : "cannot parse xxx");
             assertThat(backend.lastRequest.uploads()).hasSize(1);
             recording.dump(recordingFile);
         }

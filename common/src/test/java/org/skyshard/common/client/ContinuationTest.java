@@ -1,8 +1,11 @@
 package org.skyshard.common.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.time.Duration;
+import java.nio.ByteBuffer;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.DataOutputStream;
@@ -36,34 +39,57 @@ class ContinuationTest {
 
     @Test
     void completesADownloadWhoseTokenExpires() throws IOException {
+        assertThat(downloadResult(Instant.now().plusSeconds(60), false))
+                .singleElement(STRING)
+                .endsWith("LINKS=false");
+    }
+
+    @Test
+    void renewsAnExpiredLinkWhileTheTokenIsValid() throws IOException {
+        List<String> queries = downloadResult(Instant.now().plus(Duration.ofDays(365)), true);
+        assertThat(queries.getFirst()).endsWith("LINKS=true");
+        assertThat(queries.getLast()).endsWith("OFFSET=0");
+    }
+
+    /** Checks the result's bytes, and returns the query strings of the requests. */
+    private static List<String> downloadResult(Instant tokenExpiry, boolean acceptsRenewals) throws IOException {
+        List<String> queries = new CopyOnWriteArrayList<>();
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         String url = "http://127.0.0.1:" + server.getAddress().getPort();
-        server.createContext("/tap", exchange -> sendSegments(exchange, url));
+        server.createContext("/tap", exchange -> {
+            queries.add(exchange.getRequestURI().getQuery());
+            sendSegments(exchange, url, acceptsRenewals);
+        });
         server.start();
-        try (TapClient client = new TapClient(
-                        url, Credentials.createBearer(createJwt(Instant.now().plusSeconds(60))));
+        try (TapClient client = new TapClient(url, Credentials.createBearer(createJwt(tokenExpiry)));
                 TapResult result = client.openResult("1", "parquet")) {
-            assertThatCode(result.body()::readAllBytes).doesNotThrowAnyException();
+            assertThat(result.body()).hasBinaryContent(new byte[] {7});
         } finally {
             server.stop(0);
         }
+        return queries;
     }
 
-    /** The token is valid only for the first request, whose link has expired. A request without links gets the file's byte. */
-    private static void sendSegments(HttpExchange exchange, String url) throws IOException {
+    /** The link of the first response has expired. A renewal, or a request without links, gets the file's byte. */
+    private static void sendSegments(HttpExchange exchange, String url, boolean acceptsRenewals) throws IOException {
         exchange.getResponseHeaders().add(TapHeaders.ROW_COUNT, "1");
         String query = exchange.getRequestURI().getQuery();
-        boolean allowsLinks = query.contains("LINKS=true");
+        boolean isRenewal = query.contains("OFFSET=");
+        boolean hasSegments = isRenewal || query.contains("LINKS=true");
         exchange.getResponseHeaders()
-                .add("Content-Type", allowsLinks ? ResultSegment.MEDIA_TYPE : "application/vnd.apache.parquet");
-        exchange.sendResponseHeaders(query.contains("OFFSET=") ? 401 : 200, 0);
+                .add("Content-Type", hasSegments ? ResultSegment.MEDIA_TYPE : "application/vnd.apache.parquet");
+        exchange.sendResponseHeaders(isRenewal && !acceptsRenewals ? 401 : 200, 0);
         try (DataOutputStream output = new DataOutputStream(exchange.getResponseBody())) {
-            if (allowsLinks) {
-                ResultSegment.writeLink(new ResultSegment.Link(1, 0, "/missing", List.of(url)), output);
-                ResultSegment.writeEnd(output);
-            } else {
+            if (!hasSegments) {
                 output.write(7);
+                return;
             }
+            if (isRenewal) {
+                ResultSegment.writeBytes(ByteBuffer.wrap(new byte[] {7}), output);
+            } else {
+                ResultSegment.writeLink(new ResultSegment.Link(1, 0, "/missing", List.of(url)), output);
+            }
+            ResultSegment.writeEnd(output);
         }
     }
 }

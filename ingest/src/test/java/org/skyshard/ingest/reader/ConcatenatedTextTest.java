@@ -100,14 +100,12 @@ class ConcatenatedTextTest {
             `   ra  dec flux~----- ---- ----~` => `10.25 20.5  1.5~` => `   ra  dec      flux~----- ---- ---------~` => `10.25 20.5 12345.678~`
             `      ra   dec  flux~` => `0  10.25  20.5   1.5~` => `        ra   dec       flux~` => `100  10.25  20.5  12345.678~`
             """)
-    void readsOrRefusesAShortFirstTable(String firstHeader, String firstRow, String secondHeader, String secondRow) {
+    void refusesAShortFirstTable(String firstHeader, String firstRow, String secondHeader, String secondRow) {
         for (int rowCount : new int[] {3, 4, 20}) {
             String text = firstHeader + firstRow.repeat(rowCount) + secondHeader + secondRow.repeat(150);
-            try {
-                assertThat(countRows(text)).isEqualTo(rowCount + 150);
-            } catch (SkyshardException e) {
-                assertThat(e).hasMessageMatching("t.txt: .*(is ambiguous|second table|line \\d+|row \\d+).*");
-            }
+            assertThatThrownBy(() -> countRows(text))
+                    .isInstanceOf(SkyshardException.class)
+                    .hasMessageMatching("t.txt: .*(is ambiguous|second table|line \\d+|row \\d+).*");
         }
     }
 
