@@ -30,12 +30,15 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.memory.WorkerMemory;
 import org.skyshard.exchange.task.ExecutionThreads;
+import org.skyshard.ingest.objectcache.SharedObjectCache;
 import org.skyshard.ingest.partition.UnitMemory;
 import org.skyshard.ingest.proto.Acknowledgment;
 import org.skyshard.ingest.proto.FetchRequest;
 import org.skyshard.ingest.proto.FetchResponse;
 import org.skyshard.ingest.proto.IngestGrpc;
 import org.skyshard.ingest.proto.ListRequest;
+import org.skyshard.ingest.proto.ObjectBytes;
+import org.skyshard.ingest.proto.ObjectRange;
 import org.skyshard.ingest.proto.Peer;
 import org.skyshard.ingest.proto.PhaseContext;
 import org.skyshard.ingest.proto.Retention;
@@ -64,6 +67,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
     private final UnitWatchdog watchdog;
     private final RunningUnits units;
     private final UnitRetention retention;
+    private final SharedObjectCache objectCache;
     private final BackgroundTask sweeper;
 
     /** Serves the requests that read the disk, so that they never wait behind a unit. */
@@ -116,7 +120,11 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
             liveWorkerIds.remove(release);
             units.cancelRelease(release);
         });
-        sweeper = new BackgroundTask("ingest-sweeper", SWEEP_INTERVAL, retention::deleteExpiredUnits);
+        objectCache = new SharedObjectCache(configuration.settings(), localNode, membership, channels, fileStore);
+        sweeper = new BackgroundTask(
+                "ingest-sweeper",
+                SWEEP_INTERVAL,
+                () -> objectCache.evictUnneededBlocks(retention.deleteExpiredUnits()));
         sweeper.start();
     }
 
@@ -207,8 +215,14 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
     }
 
     @Override
+    public void readObjectRange(ObjectRange range, StreamObserver<ObjectBytes> observer) {
+        objectCache.sendRange(range, observer);
+    }
+
+    @Override
     public void close() {
         sweeper.close();
+        objectCache.close();
         watchdog.close();
         units.close();
         diskExecutor.shutdown();

@@ -59,7 +59,9 @@ final class UnitRetention {
         return wasRetained;
     }
 
-    synchronized void deleteExpiredUnits() {
+    /** Returns whether any release is loading. */
+    synchronized boolean deleteExpiredUnits() {
+        boolean isAnyLoading = false;
         for (String release : files.listDirectory(UnitStore.ROOT)) {
             boolean isLoading = files.listDirectory(UnitStore.getPrefix(release) + OWNERS).stream()
                     .anyMatch(owner -> files.containsFile(URLDecoder.decode(owner, StandardCharsets.UTF_8) + MARKER));
@@ -70,6 +72,8 @@ final class UnitRetention {
                 expiryListener.accept(release);
                 files.deleteByPrefix(UnitStore.getPrefix(release));
             }
+            isAnyLoading |= isLoading;
         }
+        return isAnyLoading;
     }
 }

@@ -1,9 +1,9 @@
 package org.skyshard.tap;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.reflect.Reflection;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -230,7 +230,8 @@ class ResultStreamerTest {
                     queuedThread.complete(Thread.currentThread());
                     return computeChecksum(streamer, "carol", wide, ResultFormat.VOTABLE, reading::join);
                 });
-                await().atMost(TIMEOUT).until(() -> queuedThread.join().getState().name().endsWith("WAITING"));
+                await().atMost(TIMEOUT)
+                        .until(() -> queuedThread.join().getState().name().endsWith("WAITING"));
 
                 assertThat(executor.submit(
                                 () -> computeChecksum(streamer, "bob", createResult(600), ResultFormat.CSV, () -> {})))

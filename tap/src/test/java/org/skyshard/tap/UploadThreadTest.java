@@ -2,7 +2,6 @@ package org.skyshard.tap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import java.io.ByteArrayInputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -19,18 +18,18 @@ import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class UploadThreadTest extends ServerFixture {
     @ParameterizedTest
     @CsvSource({"false, true", "true, true", "false, false", "true, false"})
-    void accessesTheFilesOfARequestOnlyOnPlatformThreads(boolean isChunked, boolean isValidQuery, @TempDir Path outputDirectory)
-            throws Exception {
+    void accessesTheFilesOfARequestOnlyOnPlatformThreads(
+            boolean isChunked, boolean isValidQuery, @TempDir Path outputDirectory) throws Exception {
         startServer(null);
         String query = isValidQuery ? "upload" : "x".repeat(20_000);
         String part = "--b\r\nContent-Disposition: form-data; name=\"%s\"\r\n\r\n%s\r\n";
         byte[] body = (part.formatted("QUERY", query)
-                        + part.formatted("UPLOAD", "a,param:file" + ";".repeat(isValidQuery ? 20_000 : 0))
+                        + part.formatted("UPLOAD", "a,param:file")
                         + part.formatted("file", "id\n" + "123456789\n".repeat(100_000))
                         + "--b--\r\n")
                 .getBytes(StandardCharsets.UTF_8);

@@ -11,6 +11,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import org.skyshard.cli.terminal.LogConfigurator;
 import org.skyshard.cluster.node.NodeRole;
+import org.skyshard.cluster.s3.S3Store;
 import org.skyshard.cluster.setting.Settings;
 import org.skyshard.ingest.reader.page.NativeCodecs;
 import org.slf4j.Logger;
@@ -35,7 +36,9 @@ final class NodeProcess {
                     .forEach(output::println);
             return;
         }
-        LogConfigurator.configureNodeLogging(new Settings(options.settings));
+        Settings settings = new Settings(options.settings);
+        LogConfigurator.configureNodeLogging(settings);
+        S3Store.configureInstance(settings);
         Thread.setDefaultUncaughtExceptionHandler(new FatalErrorHandler(Runtime.getRuntime()::halt));
         if (options.readyFile != null) {
             Files.deleteIfExists(options.readyFile);

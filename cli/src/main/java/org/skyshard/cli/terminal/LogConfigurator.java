@@ -71,6 +71,10 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
             // It logs a stack trace for each unsent message of a cancelled read.
             loggers.getLogger("io.grpc.netty.shaded.io.grpc.netty.NettyServerHandler")
                     .setLevel(Level.ERROR);
+        } else {
+            // Their debug messages have the headers of S3 requests, with signatures and session tokens.
+            List.of("software.amazon", "org.apache.hc")
+                    .forEach(name -> loggers.getLogger(name).setLevel(Level.INFO));
         }
     }
 

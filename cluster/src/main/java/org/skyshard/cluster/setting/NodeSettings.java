@@ -8,6 +8,7 @@ import static org.skyshard.cluster.setting.SettingType.ofIntegers;
 import static org.skyshard.cluster.setting.SettingType.ofNumbers;
 import static org.skyshard.cluster.setting.SettingType.ofSizes;
 
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -261,6 +262,40 @@ public final class NodeSettings {
             COORDINATOR,
             "60s",
             "How long a worker's copies may make no progress before its moves go to other workers.");
+    public static final Setting<Integer> S3_ATTEMPTS = defineSetting(
+            "s3.attempts",
+            ofIntegers(1),
+            BOTH,
+            "10",
+            "Attempts of one request, with exponential backoff of up to 20 s.");
+    public static final Setting<Double> S3_CACHE_PERCENT = defineSetting(
+            "s3.cache_percent",
+            ofNumbers(0, 50),
+            WORKER,
+            "25",
+            "The share of the free disk space that caches a load's input objects.");
+    public static final Setting<String> S3_CREDENTIALS = defineSetting(
+            "s3.credentials",
+            ofChoices("standard", "anonymous", "instance"),
+            BOTH,
+            "standard",
+            "`standard` reads the AWS environment variables or credentials file. Only `instance` asks the EC2 instance metadata service.");
+    public static final Setting<URI> S3_ENDPOINT = defineSetting(
+            "s3.endpoint", SettingType.SERVER_URL, BOTH, "none", "The object store of `s3://` locations.");
+    public static final Setting<Boolean> S3_PATH_STYLE = defineSetting(
+            "s3.path_style",
+            BOOLEAN,
+            BOTH,
+            "true",
+            "Whether the bucket is in the URL's path, and not in its host name.");
+    public static final Setting<String> S3_REGION =
+            defineSetting("s3.region", TEXT, BOTH, "us-east-1", "The region for which requests are signed.");
+    public static final Setting<Duration> S3_TIMEOUT = defineSetting(
+            "s3.timeout",
+            ofDurations("1ms", "1h"),
+            BOTH,
+            "20s",
+            "How long one attempt waits for a connection or for more bytes.");
     public static final Setting<Long> SCAN_BYTES_PER_SECOND = defineSetting(
             "scan.bytes_per_second",
             ofSizes(0),

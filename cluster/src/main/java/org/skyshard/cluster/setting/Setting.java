@@ -16,7 +16,8 @@ public record Setting<T>(String name, SettingType<T> type, String nodes, String 
         } catch (IllegalArgumentException failure) {
             throw new SkyshardException(
                     ErrorCode.INVALID_INPUT,
-                    "setting " + name + " must be " + type.expectedForm() + ", but is '" + text + "'",
+                    "setting " + name + " must be " + type.expectedForm() + ", but is '"
+                            + text.replaceFirst("//.*@", "//...@") + "'",
                     failure);
         }
     }

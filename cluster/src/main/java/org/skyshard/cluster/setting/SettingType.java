@@ -3,6 +3,7 @@ package org.skyshard.cluster.setting;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Range;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -20,6 +21,9 @@ public record SettingType<T>(String expectedForm, Function<String, T> parser) {
     static final SettingType<String> TEXT = new SettingType<>("text", text -> text);
     static final SettingType<Boolean> BOOLEAN =
             new SettingType<>("true or false", ofChoices("true", "false").parser.andThen(Boolean::valueOf));
+
+    static final SettingType<URI> SERVER_URL =
+            new SettingType<>("an http or https URL without credentials", SettingType::parseServerUrl);
 
     private static final Pattern QUANTITY = Pattern.compile("(\\d+(?:\\.\\d+)?) *([a-z]*)");
 
@@ -100,6 +104,12 @@ public record SettingType<T>(String expectedForm, Function<String, T> parser) {
             default -> throw new IllegalArgumentException("missing or unknown duration unit in '" + text + "'");
         };
         return Duration.ofMillis(Math.round(Double.parseDouble(quantity.group(1)) * unitMillis));
+    }
+
+    private static URI parseServerUrl(String text) {
+        URI url = URI.create(text);
+        checkArgument(text.matches("https?://[^@?#]+") && url.getHost() != null);
+        return url;
     }
 
     private static Matcher matchQuantity(String text) {

@@ -16,6 +16,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.ingest.manifest.LoadManifest;
 import org.skyshard.ingest.partition.ByteDistribution;
@@ -147,7 +148,10 @@ final class FileSource implements LoadSource {
         InputSplit present;
         try {
             present = describeFile.apply(file.getTable(), InputSplits.getFile(file));
-        } catch (SkyshardException _) {
+        } catch (SkyshardException e) {
+            if (e.getCode() == ErrorCode.UNAVAILABLE) {
+                throw e;
+            }
             return file;
         }
         InputSplits.checkUnchanged(file, present);

@@ -147,7 +147,9 @@ class UsageLedgerTest {
         assertThat(metadata.readCount).isLessThan(changeCount + 10);
         metadata.readCount = 0;
         ledger.mergeChanges();
-        assertThat(metadata.readCount).as("reads for users with unmerged changes").isZero();
+        assertThat(metadata.readCount)
+                .as("reads for users with unmerged changes")
+                .isZero();
         metadata.readCount = 0;
         checkUsage();
         assertThat(metadata.readCount).isLessThan(10);

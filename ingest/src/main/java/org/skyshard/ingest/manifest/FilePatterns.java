@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.skyshard.cluster.s3.S3Path;
 import org.skyshard.ingest.reader.input.DeclaredRowCount;
 import org.skyshard.ingest.reader.input.TableFile;
 
@@ -37,7 +38,8 @@ final class FilePatterns {
             try {
                 FileSelection selection = expandPattern(pattern.text());
                 if (selection.paths().isEmpty()) {
-                    throw pattern.createError("no file matches '" + pattern.text() + "' in " + baseDirectory);
+                    throw pattern.createError("no file matches '" + pattern.text() + "'"
+                            + (S3Path.isUrl(pattern.text()) ? "" : " in " + baseDirectory));
                 }
                 for (Path path : selection.paths()) {
                     TableFile file = new TableFile(
@@ -66,16 +68,21 @@ final class FilePatterns {
     }
 
     private FileSelection expandPattern(String pattern) throws IOException {
-        Path path = baseDirectory.resolve(pattern);
+        Path path = resolveLocation(pattern);
         if (Files.exists(path)) {
             return Files.isDirectory(path) ? expandDirectory(path) : new FileSelection(path);
         }
         Matcher wildcard = GLOB_CHARACTER.matcher(pattern);
         if (!wildcard.find()) {
-            return new FileSelection();
+            // The caller's access to an object whose existence is unknown gives the store's error.
+            return path instanceof S3Path && !Files.notExists(path) ? new FileSelection(path) : new FileSelection();
         }
         int globStart = pattern.lastIndexOf('/', wildcard.start()) + 1;
-        return findMatches(baseDirectory.resolve(pattern.substring(0, globStart)), pattern.substring(globStart), false);
+        return findMatches(resolveLocation(pattern.substring(0, globStart)), pattern.substring(globStart), false);
+    }
+
+    private Path resolveLocation(String text) {
+        return S3Path.isUrl(text) ? S3Path.parsePath(text) : baseDirectory.resolve(text);
     }
 
     private static FileSelection expandDirectory(Path directory) throws IOException {
@@ -97,11 +104,12 @@ final class FilePatterns {
     }
 
     /** Skips names that start with a dot or an underscore, which hold metadata, unless the pattern asks for them, and the metadata of HATS catalogs. */
-    private static FileSelection findMatches(Path directory, String glob, boolean isWholeDirectory) throws IOException {
-        if (!Files.isDirectory(directory)) {
+    private static FileSelection findMatches(Path location, String glob, boolean isWholeDirectory) throws IOException {
+        if (!(location instanceof S3Path) && !Files.isDirectory(location)) {
             return new FileSelection();
         }
-        boolean isRecursive = glob.contains("**");
+        int depth = glob.contains("**") ? Integer.MAX_VALUE : glob.split("/").length;
+        Path directory = location instanceof S3Path prefix ? prefix.withListing(depth > 1) : location;
         // As in shells, "**/" also matches no directory at all.
         PathMatcher matcher = FileSystems.getDefault().getPathMatcher("glob:" + glob.replace("**/", "{**/,}"));
         Predicate<Path> isSelected = path -> {
@@ -110,10 +118,10 @@ final class FilePatterns {
                     && matcher.matches(relativePath)
                     && (isHidden(glob) || !isHidden(relativePath.toString()));
         };
-        try (Stream<Path> paths = Files.walk(
-                directory, isRecursive ? Integer.MAX_VALUE : glob.split("/").length, FileVisitOption.FOLLOW_LINKS)) {
-            List<Path> matches = paths.filter(path -> !Files.isDirectory(path))
-                    .filter(isSelected)
+        try (Stream<Path> paths = directory instanceof S3Path listed
+                ? listed.getListedFiles()
+                : Files.walk(directory, depth, FileVisitOption.FOLLOW_LINKS).filter(path -> !Files.isDirectory(path))) {
+            List<Path> matches = paths.filter(isSelected)
                     .filter(path -> !HatsCatalog.isMetadataFile(path))
                     .sorted()
                     .toList();

@@ -2,6 +2,7 @@ package org.skyshard.ingest.manifest;
 
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.errorprone.annotations.MustBeClosed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.skyshard.cluster.s3.S3Path;
 import org.skyshard.ingest.reader.CdsReadMe;
 import org.skyshard.ingest.reader.input.DeclaredRowCount;
 
@@ -72,11 +74,17 @@ record FileSelection(List<Path> paths, ListMultimap<Path, DeclaredRowCount> rowC
         return ancestors;
     }
 
+    @MustBeClosed
+    private static Stream<Path> listSiblings(Path path) throws IOException {
+        Path directory = path.resolveSibling("");
+        return directory instanceof S3Path prefix ? prefix.withListing(false).getListedFiles() : Files.list(directory);
+    }
+
     /** Returns the record count of each CDS table of which {@code paths} has every existing part. */
     private static List<DeclaredRowCount> findMultipartRowCounts(Path readMePath, CdsReadMe readMe, Set<Path> paths)
             throws IOException {
         Map<String, List<Path>> partsByName = new TreeMap<>();
-        try (Stream<Path> siblings = Files.list(readMePath.resolveSibling(""))) {
+        try (Stream<Path> siblings = listSiblings(readMePath)) {
             siblings.sorted().forEach(path -> {
                 String name = CdsReadMe.findMultipartName(path);
                 if (name != null) {

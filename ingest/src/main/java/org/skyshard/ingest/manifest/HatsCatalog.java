@@ -76,7 +76,8 @@ final class HatsCatalog {
                 HatsCatalog catalog = catalogs.computeIfAbsent(
                         match.group(1),
                         directory -> new HatsCatalog(
-                                Path.of(directory), path.toString().substring(match.end(3))));
+                                path.getFileSystem().getPath(directory),
+                                path.toString().substring(match.end(3))));
                 catalog.pathsByPartition
                         .computeIfAbsent(parsePartition(match.group(2), match.group(3)), _ -> new ArrayList<>())
                         .add(path);

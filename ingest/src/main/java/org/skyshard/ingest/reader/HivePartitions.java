@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.s3.S3Path;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
@@ -57,7 +58,9 @@ public final class HivePartitions {
                             .add(value));
             innerKeys.addAll(parseValues(directories.reversed().stream()
                             .takeWhile(name -> name.indexOf('=') > 0
-                                    || baseColumns.isEmpty() && !file.name().startsWith("/"))
+                                    || baseColumns.isEmpty()
+                                            && !file.name().startsWith("/")
+                                            && !S3Path.isUrl(file.name()))
                             .toList())
                     .keySet());
         }

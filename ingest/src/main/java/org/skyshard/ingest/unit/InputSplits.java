@@ -15,6 +15,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.s3.S3Object;
+import org.skyshard.cluster.s3.S3Path;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
@@ -41,6 +43,7 @@ import org.skyshard.storage.release.TableEntries;
 /** Converts input files and their layouts to and from messages. */
 public final class InputSplits {
     private static final int SOURCE_ROW_BITS = 40;
+    private static final int PREFETCHED_FILE_COUNT = 8;
 
     private InputSplits() {}
 
@@ -49,8 +52,7 @@ public final class InputSplits {
         try {
             // A corrected ReadMe changes the rows of its data files.
             Path readMePath = CdsReadMe.findPath(file);
-            BasicFileAttributes attributes = Files.readAttributes(file.path(), BasicFileAttributes.class);
-            return InputSplit.newBuilder()
+            InputSplit.Builder split = InputSplit.newBuilder()
                     .setTable(table)
                     .setPath(file.path().toString())
                     .setName(file.name())
@@ -60,8 +62,17 @@ public final class InputSplits {
                     .setParentIdColumn(file.selection().parentIdColumn())
                     .setStoredParentIdColumn(file.selection().storedParentIdColumn())
                     .addAllExcludedColumns(file.selection().excludedColumns())
-                    .setInheritsExclusions(file.selection().inheritsExclusions())
-                    .setFileSize(attributes.size())
+                    .setInheritsExclusions(file.selection().inheritsExclusions());
+            if (file.path() instanceof S3Path path) {
+                S3Object object = path.describeObject();
+                split.setFileSize(object.size()).addEntityTags(object.entityTag());
+                if (readMePath instanceof S3Path readMe) {
+                    split.addEntityTags(readMe.describeObject().entityTag());
+                }
+                return split.build();
+            }
+            BasicFileAttributes attributes = Files.readAttributes(file.path(), BasicFileAttributes.class);
+            return split.setFileSize(attributes.size())
                     .setModifiedMillis(attributes.lastModifiedTime().toMillis())
                     .setChangedNanos(Math.max(
                             getChangedNanos(file.path()), readMePath == null ? 0 : getChangedNanos(readMePath)))
@@ -77,11 +88,17 @@ public final class InputSplits {
     }
 
     private static void checkUnchanged(InputSplit split) {
-        checkUnchanged(split, describeFile(split.getTable(), getFile(split)));
+        // Each request for an object names its version, but those for a ReadMe do not.
+        if (split.getEntityTagsCount() != 1) {
+            checkUnchanged(split, describeFile(split.getTable(), getFile(split)));
+        }
     }
 
-    /** Throws INVALID_INPUT if {@code present} has another file size or modification time than {@code split}. */
+    /** Throws INVALID_INPUT if {@code present} has another file size, modification time or entity tag than {@code split}. */
     public static void checkUnchanged(InputSplit split, InputSplit present) {
+        if (!present.getEntityTagsList().equals(split.getEntityTagsList())) {
+            throw getFile(split).createError("the object or its ReadMe changed during the load");
+        }
         if (present.getFileSize() != split.getFileSize() || present.getModifiedMillis() != split.getModifiedMillis()) {
             throw getFile(split)
                     .createError(
@@ -100,11 +117,23 @@ public final class InputSplits {
     }
 
     public static TableFile getFile(InputSplit split) {
+        return getFile(split, S3Path.parsePath(split.getPath()));
+    }
+
+    /** As {@link #getFile(InputSplit)}, but an object is read in the version that {@code split} describes. */
+    private static TableFile getFileVersion(InputSplit split) {
+        Path path = S3Path.parsePath(split.getPath());
+        return getFile(
+                split,
+                path instanceof S3Path object ? object.withVersion(split.getFileSize(), split.getEntityTags(0)) : path);
+    }
+
+    private static TableFile getFile(InputSplit split, Path path) {
         ReadOptions options = ReadOptions.NONE.withColumnNames(split.getColumnNamesList());
         for (Map.Entry<String, String> option : split.getReadOptionsMap().entrySet()) {
             options = options.withOption(option.getKey(), option.getValue());
         }
-        return new TableFile(Path.of(split.getPath()), split.getName())
+        return new TableFile(path, split.getName())
                 .withOptions(options)
                 .withSelection(new ColumnSelection(
                         split.getNestedColumn(),
@@ -146,7 +175,7 @@ public final class InputSplits {
         }
         readUnchanged(split, () -> {
             HivePartitions.readSplit(
-                    getFile(split).withSpillContext(spillContext),
+                    getFileVersion(split).withSpillContext(spillContext),
                     toFileSplit(split),
                     storedColumns,
                     split.getPartitionColumnsList(),
@@ -195,9 +224,15 @@ public final class InputSplits {
     public static UnitResult inspectFiles(UnitRequest unit, List<ColumnSchema> partitionColumns, boolean isAppended) {
         UnitResult.Builder result = UnitResult.newBuilder();
         FileColumns previousColumns = FileColumns.getDefaultInstance();
+        int prefetchedCount = 0;
         for (InputSplit file : unit.getSplitsList()) {
+            while (prefetchedCount < Math.min(unit.getSplitsCount(), result.getFilesCount() + PREFETCHED_FILE_COUNT)) {
+                if (getFileVersion(unit.getSplits(prefetchedCount++)).path() instanceof S3Path object) {
+                    object.prefetchEnds();
+                }
+            }
             TableFile input =
-                    getFile(file).withSelection(getFile(file).selection().allowAbsentExclusions());
+                    getFileVersion(file).withSelection(getFile(file).selection().allowAbsentExclusions());
             FileLayout layout = readUnchanged(
                     file, () -> GeometryConverter.inspectColumns(input, TableFiles.inspect(input, isAppended)));
             if (ColumnNames.find(ColumnNames.getNames(partitionColumns), layout.derivedColumn()) >= 0) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -97,7 +98,6 @@ class ConcatenatedTextTest {
             band,mjd,mag,id~ => g,59000.5,12.5,7~ => x,y,id,filter~ => 59000.5,12.5,7,g~
             band,mjd,mag,n~ => g,59000.5,12.5,7~ => ra,dec,id,filter~ => 10.5,12.5,7,g~
             x,y~ => 1.5,2.5~ => ra,dec,mag~ => 10.5,12.5,7.5~
-            `   ra  dec flux~----- ---- ----~` => `10.25 20.5  1.5~` => `   ra  dec      flux~----- ---- ---------~` => `10.25 20.5 12345.678~`
             `      ra   dec  flux~` => `0  10.25  20.5   1.5~` => `        ra   dec       flux~` => `100  10.25  20.5  12345.678~`
             """)
     void refusesAShortFirstTable(String firstHeader, String firstRow, String secondHeader, String secondRow) {
@@ -107,6 +107,16 @@ class ConcatenatedTextTest {
                     .isInstanceOf(SkyshardException.class)
                     .hasMessageMatching("t.txt: .*(is ambiguous|second table|line \\d+|row \\d+).*");
         }
+    }
+
+    @Test
+    void readsARealignedTableOnlyAfterALongerFirstOne() {
+        IntFunction<String> createText =
+                rowCount -> "   ra  dec flux~----- ---- ----~" + "10.25 20.5  1.5~".repeat(rowCount)
+                        + "   ra  dec      flux~----- ---- ---------~" + "10.25 20.5 12345.678~".repeat(150);
+        assertThatThrownBy(() -> countRows(createText.apply(3))).hasMessageContaining("second table starts at line 6");
+        assertThatThrownBy(() -> countRows(createText.apply(4))).hasMessageContaining("second table starts at line 7");
+        assertThat(countRows(createText.apply(20))).isEqualTo(170);
     }
 
     @ParameterizedTest

@@ -13,9 +13,9 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** Runs the external clients, which bin/test installs. */
-record Programs(Path workingDirectory, Map<String, String> environment) {
-    record Outcome(int exitStatus, String output) {
-        String getSuccessfulOutput() {
+public record Programs(Path workingDirectory, Map<String, String> environment) {
+    public record Outcome(int exitStatus, String output) {
+        public String getSuccessfulOutput() {
             assertThat(exitStatus).as(output).isZero();
             return output;
         }
@@ -36,7 +36,7 @@ record Programs(Path workingDirectory, Map<String, String> environment) {
         return runProgram(System.getenv().getOrDefault("SKYSHARD_TEST_PYTHON", "python3"), "-B", script.toString());
     }
 
-    Outcome runPythonTests(String fileName) throws Exception {
+    public Outcome runPythonTests(String fileName) throws Exception {
         return runPython(MODULE_DIRECTORY.resolve("src/test/python").resolve(fileName));
     }
 

@@ -11,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import org.skyshard.cluster.concurrent.Concurrency;
+import org.skyshard.cluster.s3.S3Path;
 import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.io.IoClass;
 import org.skyshard.exchange.task.ExecutionThreads;
@@ -52,6 +53,10 @@ public final class ScheduledInputFile implements InputFile {
 
     private ByteBuffer copyRange(long offset, int byteCount) throws IOException {
         ByteBuffer range = ByteBuffer.allocate(byteCount);
+        if (path instanceof S3Path object) {
+            object.readRange(offset, range);
+            return range.flip();
+        }
         try (FileChannel channel = DiskFiles.openChannel(path, IoClass.LOAD, StandardOpenOption.READ)) {
             while (range.position() < byteCount) {
                 range.limit(range.position() + Math.min(MAXIMUM_READ_BYTES, byteCount - range.position()));

@@ -18,6 +18,7 @@ import java.util.Objects;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.s3.S3Path;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.DiskFiles;
@@ -121,7 +122,10 @@ public record TableFile(
     }
 
     private InputStream openRawStream() throws IOException {
-        return contents == null ? DiskFiles.newInputStream(path, IoClass.LOAD) : contents.newInput();
+        if (contents != null) {
+            return contents.newInput();
+        }
+        return path instanceof S3Path ? Files.newInputStream(path) : DiskFiles.newInputStream(path, IoClass.LOAD);
     }
 
     /** Opens the contents, decompressed if the file is compressed. The stream supports {@code mark}. */
