@@ -9,6 +9,8 @@ import org.skyshard.executor.expression.Literals;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.plan.Call;
 import org.skyshard.plan.Expression;
+import org.skyshard.plan.FunctionDefinition;
+import org.skyshard.plan.FunctionRegistry;
 import org.skyshard.plan.PlanTypes;
 
 /** Evaluates constant subexpressions with the executor's own kernels, so that folding never changes a value. */
@@ -50,6 +52,10 @@ public final class ConstantFolder {
     private static boolean isConstant(Expression expression) {
         if (!expression.hasCall()) {
             return expression.hasLiteral();
+        }
+        if (FunctionRegistry.getDefinition(expression.getCall().getFunction()).family()
+                == FunctionDefinition.Family.MODEL) {
+            return false;
         }
         for (Expression argument : expression.getCall().getArgumentsList()) {
             if (!isConstant(argument)) {

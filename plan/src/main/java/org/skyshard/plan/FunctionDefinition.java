@@ -28,7 +28,9 @@ public record FunctionDefinition(
         GEOMETRY,
         /** Functions of geometries as text. */
         REGION,
-        TIMESTAMP
+        TIMESTAMP,
+        /** Needs a model, which only a running task has. */
+        MODEL
     }
 
     public enum Trait {

@@ -37,6 +37,7 @@ public final class FunctionRegistry {
                 Function.LEAST,
                 Function.RANDOM);
         registerAll(Family.INTRINSIC, Set.of(Trait.ACCEPTS_NULL, Trait.FAILS), Function.FAIL_IF);
+        registerAll(Family.MODEL, Set.of(Trait.ACCEPTS_NULL), Function.PREDICT, Function.PREDICT_ARRAY);
         registerAll(
                 Family.INTRINSIC,
                 Set.of(),

@@ -115,11 +115,12 @@ public final class Stages {
 
     /** Returns true if the stage is known to take far more time for each row than an ordinary scan. */
     public static boolean isExpensive(Stage stage) {
-        return streamNodes(stage.getRoot())
-                .flatMap(node -> Stream.concat(
-                        node.getAggregate().getCallsList().stream(),
-                        node.getWindow().getCallsList().stream().map(WindowCall::getAggregate)))
-                .anyMatch(call -> isPeriodogram(call.getFunction()) || call.hasFitModel());
+        return stage.getModelsList().stream().anyMatch(StageModel::getExpensive)
+                || streamNodes(stage.getRoot())
+                        .flatMap(node -> Stream.concat(
+                                node.getAggregate().getCallsList().stream(),
+                                node.getWindow().getCallsList().stream().map(WindowCall::getAggregate)))
+                        .anyMatch(call -> isPeriodogram(call.getFunction()) || call.hasFitModel());
     }
 
     public static boolean isPeriodogram(AggregateFunction function) {

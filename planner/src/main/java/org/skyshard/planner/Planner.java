@@ -8,11 +8,14 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.SchemaNames;
 import org.skyshard.plan.QueryPlan;
+import org.skyshard.plan.ValueType;
+import org.skyshard.planner.api.ObjectType;
 import org.skyshard.planner.api.PlannedQuery;
 import org.skyshard.planner.api.PlannerOptions;
 import org.skyshard.planner.api.PlanningContext;
@@ -27,12 +30,16 @@ import org.skyshard.planner.logical.UnpartitionedWork;
 import org.skyshard.planner.physical.StagePlanner;
 import org.skyshard.planner.rewrite.Optimizer;
 import org.skyshard.planner.syntax.AdqlParser;
+import org.skyshard.planner.syntax.FunctionExpander;
 import org.skyshard.planner.syntax.ParsedStatement;
 import org.skyshard.planner.syntax.QueryText;
 import org.skyshard.planner.syntax.SqlErrors;
+import org.skyshard.planner.syntax.UserFunction;
 
 /** Turns ADQL text into a distributed plan. Thread-safe. */
 public final class Planner {
+    private static final Pattern NEEDS_CONSTANT = Pattern.compile(" must be (a )?(non-negative )?constant");
+
     private final PlannerOptions options;
     private final AdqlParser parser = new AdqlParser();
 
@@ -64,14 +71,35 @@ public final class Planner {
                         ErrorCode.INVALID_QUERY,
                         "personal tables are unavailable while a release is named " + SchemaNames.MYDB);
             }
+            if (tableChange != null
+                    && (tableChange.objectType() != ObjectType.TABLE
+                            || tableChange.kind() == TableChange.Kind.CREATE_OR_REPLACE)) {
+                context.checkUpgraded("use functions, models or OR REPLACE");
+            }
+            if (statement.function() != null) {
+                checkFunction(text, statement.function(), context);
+            } else if (text.namesUserFunction()) {
+                new FunctionExpander(text, context).expandCalls(statement.query());
+            }
             QueryBinder binder = new QueryBinder(text, statement, context);
             BoundQuery query = binder.bindStatement();
+            if (tableChange != null
+                    && tableChange.isCreation()
+                    && (tableChange.objectType() == ObjectType.MODEL)
+                            != (query.fields().getFirst().column().type() == ValueType.BINARY)) {
+                throw SqlErrors.create(
+                        statement.query(),
+                        "an ONNX file must be uploaded with or after its CREATE MODEL statement, and serves no other");
+            }
             Estimator estimator = new Estimator();
             Relation relation = new Optimizer(estimator, options, binder.getChunkMaps(), context.getWorkerCount())
                     .optimize(query.relation(), query.getFieldColumns());
             QueryPlan plan = new StagePlanner(estimator, options, context, binder.getChunkMaps()).createPlan(relation);
             return new PlannedQuery(
-                    plan.toBuilder().addAllCastSources(binder.getCastSources()).build(),
+                    binder.getPredictions()
+                            .addStageModels(plan.toBuilder()
+                                    .addAllCastSources(binder.getCastSources())
+                                    .build()),
                     createResultColumns(query.fields(), tableChange != null),
                     statement.mode(),
                     Math.round(UnpartitionedWork.estimateRows(relation, estimator)),
@@ -82,6 +110,18 @@ public final class Planner {
             // The limits keep recursion within the default stack size, but a thread may have a smaller stack.
             throw new SkyshardException(
                     ErrorCode.LIMIT_EXCEEDED, "the query exceeds the limit on nesting: the planner's stack size", e);
+        }
+    }
+
+    /** Whether an argument that must be a constant is one shows only in a call. */
+    private static void checkFunction(QueryText text, UserFunction function, PlanningContext context) {
+        try {
+            new QueryBinder(text, new FunctionExpander(text, context).createTrialQuery(function), context)
+                    .bindStatement();
+        } catch (SqlErrors.TokenException e) {
+            if (!NEEDS_CONSTANT.matcher(String.valueOf(e.getMessage())).find()) {
+                throw e;
+            }
         }
     }
 

@@ -25,6 +25,7 @@ import org.skyshard.plan.Scan;
 import org.skyshard.plan.ScanConstraint;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
+import org.skyshard.planner.api.ObjectType;
 import org.skyshard.planner.api.PlannedQuery;
 import org.skyshard.planner.api.PlanningContext;
 
@@ -562,7 +563,7 @@ class PlanShapeTest implements PlanningContext {
     }
 
     @Override
-    public AttachedTable pinUserTable(String schemaName, String tableName) {
+    public AttachedTable pinUserObject(ObjectType type, String schemaName, String tableName) {
         TableSchema table = scaleTable("object", 100_000_000);
         return new AttachedTable(
                 new TableSchema(

@@ -125,7 +125,7 @@ record ExpiryGuard(JobStorage storage) {
     private boolean createsTable(JobRecord record) {
         try {
             return TableChanges.findChange(storage.files().readRequest(record).getParametersOrDefault("QUERY", ""))
-                    .filter(change -> change.kind() == TableChange.Kind.CREATE)
+                    .filter(TableChange::isCreation)
                     .isPresent();
         } catch (SkyshardException _) {
             return record.getPhase() != JobRecord.Phase.COMPLETED;

@@ -175,7 +175,13 @@ record JobSubmitter(
         // The job may run long after its submission has failed with an unknown outcome, when the name has been reused.
         TableChanges.findChange(parameters.getOrDefault("QUERY", ""))
                 .filter(change -> change.kind() != TableChange.Kind.CREATE)
-                .ifPresent(change -> record.setDroppedJobId(TableDirectory.getDroppedJobId(
-                        tables.listCurrentEntries(record.getUser()), change.tableName())));
+                .ifPresent(change -> {
+                    String jobId = TableDirectory.getDroppedJobId(tables.listCurrentEntries(record.getUser()), change);
+                    if (change.isCreation()) {
+                        record.setReplacedJobId(jobId);
+                    } else {
+                        record.setDroppedJobId(jobId);
+                    }
+                });
     }
 }

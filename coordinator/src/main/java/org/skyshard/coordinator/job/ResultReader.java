@@ -26,8 +26,9 @@ record ResultReader(JobStore store, JobFiles files, Membership membership, RpcCh
         if (record.getPhase() != JobRecord.Phase.COMPLETED) {
             throw JobUpdater.createPhaseConflict(record, "read the result of");
         }
-        if (TableDirectory.holdsTable(record)) {
-            return StatementResults.describeCreation(record, record.getTableName());
+        String createdName = TableDirectory.getCreatedName(record);
+        if (!createdName.isEmpty()) {
+            return StatementResults.describeCreation(record, createdName);
         }
         JobResult result = files.readResult(record);
         ResultLocations locations = new ResultLocations(store, files, jobId);

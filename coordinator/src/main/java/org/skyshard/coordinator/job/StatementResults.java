@@ -12,14 +12,20 @@ import org.skyshard.common.vector.RowRangeSource;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.query.StreamedResult;
+import org.skyshard.planner.api.ObjectType;
+import org.skyshard.planner.api.TableChange;
 
-/** The one-row results of CREATE TABLE and DROP TABLE, from the job's record or its outcome record. */
+/** The one-row results of CREATE and DROP statements, from the job's record or its outcome record. */
 final class StatementResults {
     private static final ColumnSchema TABLE_NAME = new ColumnSchema("table_name", DataType.VARCHAR);
 
     private StatementResults() {}
 
     static QueryResult describeCreation(JobRecord record, String tableName) {
+        ObjectType type = ObjectType.fromNumber(record.getObjectType());
+        if (type != ObjectType.TABLE) {
+            return describeName(record, type, tableName);
+        }
         return createResult(
                 record.getRelease(),
                 List.of(
@@ -29,8 +35,15 @@ final class StatementResults {
                 List.of(SchemaNames.MYDB + "." + tableName, record.getRowCount(), record.getByteCount()));
     }
 
-    static QueryResult describeDrop(JobRecord record, String tableName) {
-        return createResult(record.getRelease(), List.of(TABLE_NAME), List.of(SchemaNames.MYDB + "." + tableName));
+    static QueryResult describeDrop(JobRecord record, TableChange change) {
+        return describeName(record, change.objectType(), change.tableName());
+    }
+
+    private static QueryResult describeName(JobRecord record, ObjectType type, String name) {
+        return createResult(
+                record.getRelease(),
+                List.of(new ColumnSchema(type.getNoun() + "_name", DataType.VARCHAR)),
+                List.of(SchemaNames.MYDB + "." + name));
     }
 
     private static QueryResult createResult(String release, List<ColumnSchema> columns, List<Object> row) {

@@ -11,6 +11,7 @@ import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.JobViews;
 import org.skyshard.coordinator.job.store.PhaseWaiter;
+import org.skyshard.coordinator.job.store.TableDirectory;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.query.TableChanges;
 import org.skyshard.exchange.Failures;
@@ -40,11 +41,10 @@ record SynchronousJobs(JobSubmitter submitter, JobUpdater updater, PhaseWaiter p
                     ? Failures.toException(record.getError())
                     : new SkyshardException(ErrorCode.CANCELLED, "the job of the statement was aborted");
         }
-        String createdName = record.getOriginalJobId().isEmpty() ? record.getTableName() : record.getCreatedTableName();
+        String createdName = TableDirectory.getCreatedName(record);
         return createdName.isEmpty()
                 ? StatementResults.describeDrop(
-                        record,
-                        TableChanges.findChange(request.sql()).orElseThrow().tableName())
+                        record, TableChanges.findChange(request.sql()).orElseThrow())
                 : StatementResults.describeCreation(record, createdName);
     }
 

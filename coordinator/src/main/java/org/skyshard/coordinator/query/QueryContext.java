@@ -20,6 +20,7 @@ import org.skyshard.coordinator.api.PinnedVersions;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.UserRole;
 import org.skyshard.exchange.task.StartLimiter;
+import org.skyshard.planner.api.ObjectType;
 import org.skyshard.planner.api.PlanningContext;
 import org.skyshard.storage.pruning.ChunkPruner;
 
@@ -93,17 +94,25 @@ record QueryContext(
     }
 
     @Override
-    public AttachedTable pinUserTable(String schemaName, String tableName) {
+    public AttachedTable pinUserObject(ObjectType type, String schemaName, String tableName) {
         StartLimiter.releaseSlot();
-        AttachedTable table = sources.userTables
-                .computeIfAbsent(schemaName + "." + tableName.toLowerCase(Locale.ROOT), name -> {
+        UserTables.PinnedTable pinned =
+                sources.userTables.computeIfAbsent(schemaName + "." + tableName.toLowerCase(Locale.ROOT), name -> {
                     String earlierJobId = earlierVersions.resultJobIds().get(name);
                     return earlierJobId == null
-                            ? userTables.pinTable(request, queryId, schemaName, tableName)
+                            ? userTables.pinTable(request, queryId, type, schemaName, tableName)
                             : userTables.reopenTable(earlierJobId, name);
-                })
-                .getTable();
-        sources.attachedTables.put(table.schema().name(), table);
+                });
+        if (pinned.getObjectType() != type) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_QUERY,
+                    schemaName + "." + tableName + " is a "
+                            + pinned.getObjectType().getNoun() + ", not a " + type.getNoun());
+        }
+        AttachedTable table = pinned.getTable();
+        if (type == ObjectType.TABLE) {
+            sources.attachedTables.put(table.schema().name(), table);
+        }
         return table;
     }
 

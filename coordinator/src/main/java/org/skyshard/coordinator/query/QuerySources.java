@@ -28,6 +28,7 @@ import org.skyshard.exchange.protocol.StoredRows;
 import org.skyshard.executor.api.FrameCodec;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stage;
+import org.skyshard.plan.StageModel;
 import org.skyshard.plan.Stages;
 import org.skyshard.storage.release.QueryManifests;
 import org.skyshard.storage.release.ReleaseManifest;
@@ -166,7 +167,7 @@ public final class QuerySources implements AutoCloseable {
         if (stage.getKind() == Stage.Kind.CHUNKS) {
             ReleaseManifest manifest = getRelease(stage.getSliceTable()).getManifest();
             Collections.swap(hashes, 0, hashes.indexOf(manifest.getHash()));
-            return new StageSource(manifest.getName(), hashes, resultJobIds, replicas, null);
+            return new StageSource(manifest.getName(), hashes, resultJobIds, replicas, null, this::locateModel);
         }
         Scan scan = Stages.findResultScan(stage).orElse(null);
         return new StageSource(
@@ -174,7 +175,13 @@ public final class QuerySources implements AutoCloseable {
                 hashes,
                 resultJobIds,
                 replicas,
-                scan == null ? null : unit -> locateUnit(scan, unit, stage.getUnitCount()));
+                scan == null ? null : unit -> locateUnit(scan, unit, stage.getUnitCount()),
+                this::locateModel);
+    }
+
+    private StoredRows locateModel(StageModel model) {
+        UserTables.PinnedTable pieces = Objects.requireNonNull(userTables.get(model.getTable()));
+        return pieces.locateRows(0, pieces.getTable().schema().rowCount());
     }
 
     private StoredRows locateUnit(Scan scan, int unit, int unitCount) {

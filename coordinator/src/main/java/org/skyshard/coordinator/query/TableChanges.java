@@ -1,16 +1,21 @@
 package org.skyshard.coordinator.query;
 
+import com.google.common.base.Strings;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.SchemaNames;
+import org.skyshard.planner.api.ObjectType;
 import org.skyshard.planner.api.TableChange;
 import org.skyshard.planner.syntax.AdqlParser;
 import org.skyshard.planner.syntax.QueryText;
 import org.skyshard.planner.syntax.SqlErrors;
 
-/** Recognizes CREATE TABLE and DROP TABLE without planning them. */
+/** Recognizes CREATE and DROP statements without planning them. */
 public final class TableChanges {
     /** Spares a query a second run of the lexer, unless it starts with no word, as with a comment, and has a keyword. */
     private static final Pattern POSSIBLE_CHANGE =
@@ -20,8 +25,10 @@ public final class TableChanges {
 
     private static final String SPACE_AND_COMMENTS = "\\s*+(?:(?:--[^\\r\\n]*+|/\\*.*?\\*/)\\s*+)*+";
 
-    private static final Pattern CREATION =
-            Pattern.compile(SPACE_AND_COMMENTS + "CREATE\\b", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+    private static final Pattern CREATION = Pattern.compile(
+            " CREATE\\b(?: (OR\\b REPLACE\\b )?(TABLE|FUNCTION|MODEL)\\b(?: \"?mydb\"? \\. \"?(\\w++))?)?"
+                    .replace(" ", SPACE_AND_COMMENTS),
+            Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
     private static final Pattern QUERY = Pattern.compile(
             SPACE_AND_COMMENTS + "(?:SELECT|WITH|VALUES|EXPLAIN|\\()", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
@@ -32,12 +39,17 @@ public final class TableChanges {
     private TableChanges() {}
 
     /**
-     * Returns nothing for a query, and for a DROP whose syntax error planning reports. A CREATE gets an empty name, since lexing
+     * Returns nothing for a query, and for a DROP whose syntax error planning reports. A CREATE is only matched, since lexing
      * its query would take memory outside any budget.
      */
     public static Optional<TableChange> findChange(String sql) {
-        if (CREATION.matcher(sql).lookingAt()) {
-            return Optional.of(new TableChange(TableChange.Kind.CREATE, ""));
+        Matcher creation = CREATION.matcher(sql);
+        if (creation.lookingAt()) {
+            return Optional.of(new TableChange(
+                    creation.group(1) == null ? TableChange.Kind.CREATE : TableChange.Kind.CREATE_OR_REPLACE,
+                    ObjectType.valueOf(Objects.requireNonNullElse(creation.group(2), "TABLE")
+                            .toUpperCase(Locale.ROOT)),
+                    Strings.nullToEmpty(creation.group(3))));
         } else if (QUERY.matcher(sql).lookingAt()) {
             return Optional.empty();
         }
@@ -57,9 +69,12 @@ public final class TableChanges {
     }
 
     public static boolean dropsTable(String sql) {
-        return findChange(sql)
-                .filter(change -> change.kind() != TableChange.Kind.CREATE)
-                .isPresent();
+        return findChange(sql).filter(change -> !change.isCreation()).isPresent();
+    }
+
+    public static boolean createsModel(String sql) {
+        Matcher creation = CREATION.matcher(sql);
+        return creation.lookingAt() && ObjectType.MODEL.name().equalsIgnoreCase(creation.group(2));
     }
 
     /** Returns false for a statement whose syntax error planning reports, and for a long one, which planning refuses as well. */

@@ -7,6 +7,7 @@ import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.api.UserRole;
 import org.skyshard.exchange.protocol.StoredRows;
+import org.skyshard.planner.api.ObjectType;
 
 /** The personal tables and job results that queries can read. Thread-safe. */
 public interface UserTables {
@@ -17,6 +18,8 @@ public interface UserTables {
 
         AttachedTable getTable();
 
+        ObjectType getObjectType();
+
         /** Returns the current locations of rows of a table of kind RESULT. */
         StoredRows locateRows(long firstRow, long rowCount);
 
@@ -24,8 +27,9 @@ public interface UserTables {
         void close();
     }
 
-    /** Pins a table of schema {@code mydb} or {@code myjobs}. Throws INVALID_QUERY if the user has no such table. */
-    PinnedTable pinTable(QueryRequest request, String queryId, String schemaName, String tableName);
+    /** Pins the table, function or model of schema {@code mydb} or {@code myjobs}. Throws INVALID_QUERY, naming {@code expectedType}, if there is none. */
+    PinnedTable pinTable(
+            QueryRequest request, String queryId, ObjectType expectedType, String schemaName, String tableName);
 
     /** Opens the result of a job, on which the caller holds a durable pin, as the table {@code qualifiedName}. */
     PinnedTable reopenTable(String jobId, String qualifiedName);
@@ -40,6 +44,6 @@ public interface UserTables {
     /** Returns whether an earlier request has used the idempotency key of {@code request}. */
     boolean isRepeated(QueryRequest request);
 
-    /** Runs CREATE TABLE or DROP TABLE, and waits for its result. */
+    /** Runs a CREATE or DROP statement, and waits for its result. */
     QueryResult executeTableChange(QueryRequest request);
 }

@@ -14,6 +14,7 @@ import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PartialList;
 import org.skyshard.exchange.protocol.StoredRows;
 import org.skyshard.exchange.protocol.TaskRequest;
+import org.skyshard.plan.StageModel;
 import org.skyshard.plan.StageOutput;
 import org.skyshard.plan.Stages;
 
@@ -127,6 +128,10 @@ final class TaskRequests {
         IntFunction<StoredRows> storedRows = query.getSource(stage).storedRows();
         if (storedRows != null) {
             units.forEach((int unit) -> request.putStoredRows(unit, storedRows.apply(unit)));
+        }
+        for (StageModel model : stage.stage.getModelsList()) {
+            request.putModelRows(
+                    model.getHash(), query.getSource(stage).modelRows().apply(model));
         }
         StageChunks chunks = query.stageChunks().get(stage.id);
         if (chunks != null && !chunks.rowsByChunk().isEmpty()) {

@@ -54,9 +54,9 @@ public final class CoordinatorMemory {
                 tree.addCache("partial_indexes", 0.25, 1.5625),
                 tree.addPool("large_groups", 0, 25),
                 tree.addPool("wide_rows", 0, 25),
-                // Nor does it read replicated tables.
-                MemoryPool.createStandalone(0),
-                CachePool.createStandalone(0));
+                // It reads no replicated tables, but applies models.
+                tree.addPool("dimension_tables", 0, 20),
+                tree.addCache("dimension_cache", 0, 10));
         settings.findValue(NodeSettings.QUERY_SCAN_MEMORY).ifPresent(tasks.scanOperators()::setMaximumBytes);
 
         planCache = tree.addCache("plan_cache", 1.5, 3.125);

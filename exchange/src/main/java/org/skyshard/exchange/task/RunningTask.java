@@ -2,6 +2,7 @@ package org.skyshard.exchange.task;
 
 import com.google.common.base.Throwables;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -332,6 +333,16 @@ public final class RunningTask implements FragmentContext {
     @Override
     public BatchSource openResultRows(int unit) {
         return inputs.openResultRows(unit);
+    }
+
+    @Override
+    public Set<String> listModels() {
+        return request.getModelRowsMap().keySet();
+    }
+
+    @Override
+    public BatchSource openModel(String hash) {
+        return executor.getFetcher().openStoredRows(request.getModelRowsOrThrow(hash));
     }
 
     @Override

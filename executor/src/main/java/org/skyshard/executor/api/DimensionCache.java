@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.chunk.TableData;
 
 /**
- * The decoded columns and key indexes of replicated tables, which all queries on a node share. A value that is in use is
+ * The decoded columns and key indexes of replicated tables, and the compiled models, which all queries on a node share. A value that is in use is
  * reserved once, however many queries use it. The others are evictable. Thread-safe.
  */
 public final class DimensionCache {
@@ -84,8 +84,17 @@ public final class DimensionCache {
 
         /** Returns the value of {@code type} for a column, which stays reserved until the lease is closed, or null if it does not fit. */
         public <T> @Nullable T acquireValue(TableData table, int columnIndex, Class<T> type, Loader<T> loader) {
-            Entry entry =
-                    acquireEntry(new Key(tableTokens.computeIfAbsent(table, _ -> new Object()), columnIndex, type));
+            return acquireValue(
+                    new Key(tableTokens.computeIfAbsent(table, _ -> new Object()), columnIndex, type), type, loader);
+        }
+
+        /** As the other overload, for a value that the hash of its content identifies. */
+        public <T> @Nullable T acquireValue(String hash, Class<T> type, Loader<T> loader) {
+            return acquireValue(new Key(hash, 0, type), type, loader);
+        }
+
+        private <T> @Nullable T acquireValue(Key key, Class<T> type, Loader<T> loader) {
+            Entry entry = acquireEntry(key);
             if (entry == null) {
                 return null;
             }

@@ -1,5 +1,6 @@
 package org.skyshard.executor.api;
 
+import java.util.Set;
 import org.skyshard.common.vector.BatchSource;
 
 /** What compiling a stage needs to know about the rest of its plan and its release. Thread-safe. */
@@ -28,6 +29,16 @@ public interface FragmentContext extends ExecutionContext {
     /** Returns the index in its table of the first row of {@link #openResultRows}. */
     default long getFirstResultRow(int unit) {
         throw new UnsupportedOperationException("this context has no stored results");
+    }
+
+    /** Returns the hashes of the models that the stage calls. */
+    default Set<String> listModels() {
+        return Set.of();
+    }
+
+    /** Opens the pieces of the file of one of {@link #listModels}, as rows with one BINARY column. */
+    default BatchSource openModel(String hash) {
+        throw new UnsupportedOperationException("this context has no models");
     }
 
     /** Returns the router for a stage with CHUNK or CHUNK_GROUP output. */

@@ -24,6 +24,7 @@ import org.skyshard.executor.kernel.numeric.ShiftKernels;
 import org.skyshard.executor.kernel.text.RegexKernel;
 import org.skyshard.executor.kernel.text.RegionKernels;
 import org.skyshard.executor.kernel.text.StringKernels;
+import org.skyshard.executor.model.LoadedModels;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.FunctionDefinition;
 import org.skyshard.plan.FunctionRegistry;
@@ -54,6 +55,14 @@ final class ScalarCalls {
                 yield graph.applyOperation(
                         List.of(function, pattern), RegexKernel.createOperation(pattern), arguments[0]);
             }
+            case PREDICT, PREDICT_ARRAY -> {
+                String hash = String.valueOf(((ConstantNode) arguments[0]).value);
+                yield graph.applyOperation(
+                        List.of(function, hash),
+                        LoadedModels.createOperation(
+                                hash, getNumber(arguments[1]).longValue(), type),
+                        Arrays.copyOfRange(arguments, 2, arguments.length));
+            }
             case HEALPIX_INDEX -> createHealpixIndex(widenAll(arguments));
             case FRAME_LONGITUDE, FRAME_LATITUDE -> createFrameConversion(function, widenAll(arguments));
             default ->
@@ -72,7 +81,8 @@ final class ScalarCalls {
             case GEOMETRY -> graph.applyOperation(function, GeometryKernels.create(function), arguments);
             case REGION -> createRegionCall(function, arguments);
             case TIMESTAMP -> graph.applyOperation(function, TimestampKernels.create(function), arguments);
-            case INTRINSIC, ARRAY -> throw new IllegalArgumentException("function " + function + " has no kernel");
+            case INTRINSIC, ARRAY, MODEL ->
+                throw new IllegalArgumentException("function " + function + " has no kernel");
         };
     }
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.executor.api.DimensionCache;
 import org.skyshard.executor.api.Fragment;
 import org.skyshard.executor.api.FragmentContext;
 import org.skyshard.executor.api.FragmentInstance;
@@ -14,6 +15,7 @@ import org.skyshard.executor.expression.RowView;
 import org.skyshard.executor.expression.graph.ExpressionGraph;
 import org.skyshard.executor.expression.graph.ParentMapping;
 import org.skyshard.executor.join.JoinBuild;
+import org.skyshard.executor.model.LoadedModels;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.output.OutputPartitioner;
 import org.skyshard.executor.output.RangeBoundaries;
@@ -41,6 +43,8 @@ public final class CompiledFragment implements Fragment {
     /** Modified only in prepare, which the caller orders before every instance. */
     private final IdentityHashMap<PlanNode, JoinBuild> sharedBuilds = new IdentityHashMap<>(2);
 
+    private final DimensionCache.Lease models;
+
     private volatile @Nullable ViewPlan views;
     private volatile @Nullable RangeBoundaries ranges;
 
@@ -49,12 +53,16 @@ public final class CompiledFragment implements Fragment {
                 .setRoot(new ParentJoinRewriter(new ViewPlan(stage, context)).rewriteTree(stage.getRoot()))
                 .build();
         this.context = context;
+        models = context.getDimensionCache().openLease();
         PlanNode root = this.stage.getRoot();
         lastOperator = root.hasProject() ? root.getInputs(0) : root;
     }
 
     @Override
     public void prepare() {
+        if (!context.listModels().isEmpty()) {
+            context.runCancellable(() -> LoadedModels.acquireModels(context, models));
+        }
         if (stage.getOutput().getKind() == StageOutput.Kind.RANGE) {
             ranges = new RangeBoundaries(stage, context);
         }
@@ -79,6 +87,7 @@ public final class CompiledFragment implements Fragment {
     @Override
     public void close() {
         sharedBuilds.values().forEach(JoinBuild::close);
+        models.close();
         if (views != null) {
             views.releaseMemory();
         }

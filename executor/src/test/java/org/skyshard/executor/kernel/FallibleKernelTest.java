@@ -49,7 +49,7 @@ class FallibleKernelTest {
                 RegionKernels.createOperation(
                         function, function == Function.NORMALIZE_GEOMETRY ? Map.of(1, "POINT", 2, "ICRS") : Map.of());
             case TIMESTAMP -> TimestampKernels.create(function);
-            case INTRINSIC, NUMERIC, TEXT -> null;
+            case INTRINSIC, NUMERIC, TEXT, MODEL -> null;
         };
     }
 }

@@ -30,12 +30,13 @@ public interface PlanningContext {
     }
 
     /**
-     * Pins and returns a table of the user, with a qualified name. Throws INVALID_QUERY if there is none.
+     * Pins and returns a table, function or model of the user, as a table with a qualified name. Throws INVALID_QUERY if there is none.
      *
      * @param schemaName {@link SchemaNames#MYDB} or {@link SchemaNames#MYJOBS}
      */
-    default AttachedTable pinUserTable(String schemaName, String tableName) {
-        throw new SkyshardException(ErrorCode.INVALID_QUERY, "unknown table " + schemaName + "." + tableName);
+    default AttachedTable pinUserObject(ObjectType type, String schemaName, String name) {
+        throw new SkyshardException(
+                ErrorCode.INVALID_QUERY, "unknown " + type.getNoun() + " " + schemaName + "." + name);
     }
 
     /**

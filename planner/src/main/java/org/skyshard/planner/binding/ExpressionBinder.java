@@ -327,6 +327,12 @@ final class ExpressionBinder {
         }
         return switch (name) {
             case "IN_UNIT" -> new UnitBinder(this).bindConversion(call);
+            case "PREDICT", "PREDICT_ARRAY" ->
+                queries.getPredictions()
+                        .bindCall(
+                                Function.valueOf(name),
+                                call.operandCount() == 0 ? null : call.operand(0),
+                                bindAll(call.getOperandList().stream().skip(1).toList()));
             case "GENERATE_SERIES" -> throw new InvalidCallException(name + " is valid only as a table in FROM");
             case "RAND", "RANDOM" -> {
                 Coercions.checkArgumentCount(name, call.operandCount(), 0, 1);

@@ -20,6 +20,7 @@ import org.skyshard.common.schema.Coordinate;
 import org.skyshard.plan.CastSource;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.api.PlanningContext;
+import org.skyshard.planner.function.Predictions;
 import org.skyshard.planner.logical.ChunkMaps;
 import org.skyshard.planner.logical.Determinism;
 import org.skyshard.planner.logical.Relation;
@@ -43,6 +44,7 @@ public final class QueryBinder {
     private final ParsedStatement statement;
     private final PlanningContext context;
     private final TableResolver tables;
+    private final Predictions predictions;
     private final IdentityHashMap<SqlCall, Integer> randomCallIndexes = new IdentityHashMap<>(2);
     private final SelectedColumns selectedColumns = new SelectedColumns();
     private final FactorRanges factorRanges = new FactorRanges();
@@ -60,6 +62,7 @@ public final class QueryBinder {
         this.text = text;
         this.statement = statement;
         this.context = context;
+        this.predictions = new Predictions(context);
         this.tables = new TableResolver(context, statement.query());
     }
 
@@ -76,6 +79,10 @@ public final class QueryBinder {
 
     BoundQuery bindQuery(SqlNode node, Scope scope) {
         return bindQuery(node, SelectBinder.Suffix.NONE, scope);
+    }
+
+    public Predictions getPredictions() {
+        return predictions;
     }
 
     PlanningContext getContext() {

@@ -38,6 +38,7 @@ import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.FrameName;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.plan.PlanTypes;
+import org.skyshard.planner.api.ObjectType;
 import org.skyshard.planner.api.PlanningContext;
 import org.skyshard.planner.geometry.Geometry;
 import org.skyshard.planner.geometry.GeometryColumns;
@@ -100,7 +101,7 @@ final class TableResolver {
         if (USER_SCHEMAS.contains(schemaName.toLowerCase(Locale.ROOT))
                 && releaseNames.stream().noneMatch(schemaName::equalsIgnoreCase)) {
             String userSchema = schemaName.toLowerCase(Locale.ROOT);
-            AttachedTable table = context.pinUserTable(userSchema, name.names.getLast());
+            AttachedTable table = context.pinUserObject(ObjectType.TABLE, userSchema, name.names.getLast());
             return createScan(name, table.schema(), List.of(userSchema, name.names.getLast()), table.batches());
         }
         List<String> names = Relations.concatenate(releaseNames, context.getCatalogNames());

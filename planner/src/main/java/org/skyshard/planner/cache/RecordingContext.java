@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.ReleaseSchema;
+import org.skyshard.planner.api.ObjectType;
 import org.skyshard.planner.api.PlanningContext;
 
 /** Records what a plan has learned from its context: the visible releases and catalogs, their schemas, and the cluster's size. */
@@ -67,9 +68,9 @@ final class RecordingContext implements PlanningContext {
     }
 
     @Override
-    public AttachedTable pinUserTable(String schemaName, String tableName) {
+    public AttachedTable pinUserObject(ObjectType type, String schemaName, String name) {
         reusable = false;
-        return context.pinUserTable(schemaName, tableName);
+        return context.pinUserObject(type, schemaName, name);
     }
 
     @Override

@@ -18,6 +18,7 @@ import org.skyshard.planner.grammar.SqlParser;
 import org.skyshard.planner.grammar.SqlParser.ExpressionContext;
 import org.skyshard.planner.grammar.SqlParser.QueryContext;
 import org.skyshard.planner.grammar.SqlParser.SampleContext;
+import org.skyshard.planner.grammar.SqlParser.StatementContext;
 
 /** Parses a statement with the grammar {@code Sql.g4} into Calcite's syntax nodes, and caches the trees by template. Thread-safe. */
 public final class AdqlParser {
@@ -42,8 +43,14 @@ public final class AdqlParser {
         return RESERVED_WORDS.contains(upperCaseWord);
     }
 
-    /** Returns a tree that callers must not modify, and whose numbers they read through {@link QueryText#getNumber}. */
+    /**
+     * Returns a tree whose numbers callers read through {@link QueryText#getNumber}. They may modify it only if
+     * {@link QueryText#namesUserFunction}.
+     */
     public ParsedStatement parse(QueryText text) {
+        if (text.namesUserFunction()) {
+            return parseStatement(text);
+        }
         String key = text.createTemplateKey();
         ParsedStatement statement = statements.getIfPresent(key);
         if (statement == null) {
@@ -55,6 +62,10 @@ public final class AdqlParser {
 
     /** As {@link #parse}, without the cache. */
     public static ParsedStatement parseStatement(QueryText text) {
+        return StatementBuilder.buildStatement(parseTokens(text), text.getSql());
+    }
+
+    static StatementContext parseTokens(QueryText text) {
         checkLimits(text.getTokens());
         SqlParser parser = new SqlParser(new CommonTokenStream(new ListTokenSource(text.getTokens()))) {
             @Override
@@ -74,7 +85,7 @@ public final class AdqlParser {
         parser.removeErrorListeners();
         parser.setErrorHandler(new BailErrorStrategy());
         try {
-            return StatementBuilder.buildStatement(parser.singleStatement().statement());
+            return parser.singleStatement().statement();
         } catch (ParseCancellationException e) {
             throw createSyntaxError(text, (RecognitionException) Objects.requireNonNull(e.getCause()));
         }
@@ -145,7 +156,8 @@ public final class AdqlParser {
         }
         int statementType = text.getToken(1).getType();
         return statementType == SqlLexer.CREATE || statementType == SqlLexer.DROP
-                ? StatementBuilder.createUsageError(token)
+                ? StatementBuilder.createUsageError(
+                        token, text.getToken(text.getToken(2).getType() == SqlLexer.OR ? 4 : 2))
                 : SqlErrors.createUnexpected(token);
     }
 }

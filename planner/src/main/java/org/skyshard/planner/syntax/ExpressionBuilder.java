@@ -156,7 +156,7 @@ final class ExpressionBuilder {
         List<SqlNode> items = buildItems(context);
         return items.size() == 1 && items.getFirst().isA(SqlKind.QUERY)
                 ? items.getFirst()
-                : SqlNodeList.of(Nodes.getPosition(context), items);
+                : new SqlNodeList(items, Nodes.getPosition(context));
     }
 
     /** Returns the subquery, the expression or the elements of the list. */

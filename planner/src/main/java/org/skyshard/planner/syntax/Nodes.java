@@ -13,9 +13,11 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUnresolvedFunction;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.parser.SqlParserUtil;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.planner.grammar.SqlLexer;
 import org.skyshard.planner.grammar.SqlParser.ColumnNamesContext;
 import org.skyshard.planner.grammar.SqlParser.NameContext;
@@ -46,6 +48,23 @@ final class Nodes {
 
     static SqlCall createFunctionCall(String name, ParserRuleContext context, List<SqlNode> arguments) {
         return createCall(createFunction(new SqlIdentifier(name, getPosition(context))), context, arguments);
+    }
+
+    static SqlNode createSelect(List<SqlNode> items, @Nullable SqlNode from, SqlParserPos position) {
+        return new SqlSelect(
+                position,
+                null,
+                new SqlNodeList(items, position),
+                from,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null);
     }
 
     static SqlOperator createFunction(SqlIdentifier name) {

@@ -8,11 +8,15 @@ import org.skyshard.planner.api.TableChange;
 /**
  * A parsed statement.
  *
- * @param query for a statement that changes a personal table, the query that computes its result
+ * @param query for a statement that changes the user's schema, the query that computes what it stores or returns
  * @param tableChange null for a query
+ * @param function null unless the statement is CREATE FUNCTION
  */
 public record ParsedStatement(
-        SqlNode query, PlannedQuery.Mode mode, @Nullable TableChange tableChange) {
+        SqlNode query,
+        PlannedQuery.Mode mode,
+        @Nullable TableChange tableChange,
+        @Nullable UserFunction function) {
     /** The function that the tree calls for {@code ARRAY[...]}. */
     public static final String ARRAY_CONSTRUCTOR_NAME = "ARRAY_VALUE";
 }

@@ -13,6 +13,8 @@ public enum QueryLimits {
     OPERATORS("operators", 50_000),
     IN_LIST("values in one IN list", 100_000),
     SERIES_ROWS("rows of one generate_series", 100_000),
+    FUNCTION_LENGTH("characters in one CREATE FUNCTION", 65_536),
+    FUNCTION_TOKENS("tokens in the definitions of its functions, once for each call", 50_000),
     GROUPING_SETS("grouping sets", 256),
     PLAN_DEPTH("nested relational operators, with WITH queries expanded", 400),
     PLAN_SIZE("relational operators, with WITH queries expanded", 5_000);

@@ -5,9 +5,11 @@ import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.antlr.v4.runtime.CommonToken;
 import org.antlr.v4.runtime.Token;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
@@ -15,6 +17,7 @@ import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.skyshard.common.DecimalText;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.SchemaNames;
 import org.skyshard.planner.grammar.SqlLexer;
 
 /**
@@ -29,10 +32,15 @@ public final class QueryText {
     /** The most tokens whose planning fits into about half of this process's heap. */
     public static final long MAXIMUM_TOKEN_COUNT = Runtime.getRuntime().maxMemory() / 512;
 
-    /** Ends with EOF; has no comments or trailing semicolons. */
+    /** Those of the statement, without comments or trailing semicolons, and EOF; then those of the functions that it calls. */
     private final List<Token> tokens;
 
     private final String sql;
+
+    /** The call that each appended definition expands, by the number of the definition's first token. */
+    private final NavigableMap<Integer, Expansion> expansions = new TreeMap<>();
+
+    private record Expansion(String functionName, int callTokenNumber) {}
 
     private final BitSet readTokenNumbers = new BitSet();
 
@@ -115,15 +123,53 @@ public final class QueryText {
     }
 
     public SkyshardException locateError(SqlErrors.TokenException error) {
-        return SqlErrors.createAt(sql, getToken(error.getTokenNumber()), String.valueOf(error.getMessage()));
+        int tokenNumber = error.getTokenNumber();
+        StringBuilder message = new StringBuilder(String.valueOf(error.getMessage()));
+        for (var entry = expansions.floorEntry(tokenNumber);
+                entry != null;
+                entry = expansions.floorEntry(tokenNumber)) {
+            message.append(" (in ").append(entry.getValue().functionName()).append(')');
+            tokenNumber = entry.getValue().callTokenNumber();
+        }
+        return SqlErrors.createAt(sql, getToken(tokenNumber), message.toString());
+    }
+
+    /** Returns true if the statement has {@code mydb.NAME(}. */
+    public boolean namesUserFunction() {
+        for (int index = 3; index < tokens.size(); index++) {
+            if (tokens.get(index).getType() == SqlLexer.LEFT_PARENTHESIS
+                    && tokens.get(index - 2).getType() == SqlLexer.PERIOD
+                    && isName(tokens.get(index - 3), SchemaNames.MYDB)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Takes over and renumbers the tokens of a function's {@code definition}. An error in them is reported at {@code call}. */
+    void appendDefinition(QueryText definition, String functionName, SqlNode call) {
+        expansions.put(
+                tokens.size() + 1,
+                new Expansion(functionName, call.getParserPosition().getColumnNum()));
+        for (Token token : definition.tokens) {
+            ((CommonToken) token).setTokenIndex(tokens.size());
+            tokens.add(token);
+        }
+    }
+
+    String getSql() {
+        return sql;
+    }
+
+    private static boolean isName(Token token, String name) {
+        return token.getText().equalsIgnoreCase(name) || token.getText().equalsIgnoreCase('"' + name + '"');
     }
 
     /** Returns true if {@code schemaName} qualifies a name, and is not also a name by itself, as a table alias would be. */
     public boolean namesSchema(String schemaName) {
         boolean qualifiesName = false;
         for (int index = 0; index < tokens.size(); index++) {
-            String image = tokens.get(index).getText();
-            if (image.equalsIgnoreCase(schemaName) || image.equalsIgnoreCase('"' + schemaName + '"')) {
+            if (isName(tokens.get(index), schemaName)) {
                 if (tokens.get(index + 1).getType() != SqlLexer.PERIOD) {
                     return false;
                 }

@@ -1,22 +1,29 @@
 package org.skyshard.planner.syntax;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
+import org.apache.calcite.sql.SqlDataTypeSpec;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNodeList;
-import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.skyshard.common.schema.SchemaNames;
+import org.skyshard.planner.api.ObjectType;
 import org.skyshard.planner.api.PlannedQuery;
 import org.skyshard.planner.api.TableChange;
+import org.skyshard.planner.grammar.SqlLexer;
 import org.skyshard.planner.grammar.SqlParser.CreateStatementContext;
+import org.skyshard.planner.grammar.SqlParser.DefinitionContext;
 import org.skyshard.planner.grammar.SqlParser.DropStatementContext;
+import org.skyshard.planner.grammar.SqlParser.FunctionDefinitionContext;
+import org.skyshard.planner.grammar.SqlParser.ModelDefinitionContext;
 import org.skyshard.planner.grammar.SqlParser.NameContext;
+import org.skyshard.planner.grammar.SqlParser.ParameterContext;
 import org.skyshard.planner.grammar.SqlParser.QueryStatementContext;
 import org.skyshard.planner.grammar.SqlParser.StatementContext;
 import org.skyshard.planner.grammar.SqlParser.TableDefinitionContext;
@@ -27,7 +34,7 @@ final class StatementBuilder {
 
     private StatementBuilder() {}
 
-    static ParsedStatement buildStatement(StatementContext context) {
+    static ParsedStatement buildStatement(StatementContext context, String sql) {
         return switch (context) {
             case QueryStatementContext statement ->
                 new ParsedStatement(
@@ -35,8 +42,9 @@ final class StatementBuilder {
                         statement.ANALYZE() != null
                                 ? PlannedQuery.Mode.EXPLAIN_ANALYZE
                                 : statement.EXPLAIN() != null ? PlannedQuery.Mode.EXPLAIN : PlannedQuery.Mode.EXECUTE,
+                        null,
                         null);
-            case CreateStatementContext create -> buildCreate(create);
+            case CreateStatementContext create -> buildCreate(create, sql);
             case DropStatementContext drop -> buildDrop(drop);
             default ->
                 throw SqlErrors.create(
@@ -44,57 +52,93 @@ final class StatementBuilder {
         };
     }
 
-    private static ParsedStatement buildCreate(CreateStatementContext context) {
-        if (context.REPLACE() != null) {
-            throw createUsageError(context.OR().getSymbol());
+    private static ParsedStatement buildCreate(CreateStatementContext context, String sql) {
+        DefinitionContext definition = context.definition();
+        TableChange change = createChange(
+                context.REPLACE() == null ? TableChange.Kind.CREATE : TableChange.Kind.CREATE_OR_REPLACE,
+                definition.start,
+                definition.getRuleContext(NameContext.class, 0));
+        if (definition instanceof FunctionDefinitionContext function) {
+            QueryLimits.FUNCTION_LENGTH.check(sql.length());
+            return new ParsedStatement(
+                    selectText(context, sql, "definition"), PlannedQuery.Mode.EXECUTE, change, buildFunction(function));
+        } else if (definition instanceof TableDefinitionContext table) {
+            if (table.WITH() != null) {
+                throw createUsageError(table.WITH().getSymbol(), definition.start);
+            }
+            return new ParsedStatement(QueryBuilder.buildQuery(table.query()), PlannedQuery.Mode.EXECUTE, change, null);
         }
-        if (!(context.definition() instanceof TableDefinitionContext table)) {
-            throw createUsageError(context.definition().start);
-        } else if (table.WITH() != null) {
-            throw createUsageError(table.WITH().getSymbol());
+        NameContext upload = ((ModelDefinitionContext) definition).upload;
+        SqlIdentifier file = Nodes.createIdentifier(upload);
+        if (file.names.size() != 2 || !file.names.getFirst().equalsIgnoreCase(SchemaNames.TAP_UPLOAD)) {
+            throw createUsageError(upload.start, definition.start);
         }
-        TableChange change = new TableChange(TableChange.Kind.CREATE, getPersonalName(table.name()));
-        return new ParsedStatement(QueryBuilder.buildQuery(table.query()), PlannedQuery.Mode.EXECUTE, change);
+        SqlNode query = Nodes.createSelect(
+                List.of(SqlIdentifier.star(file.getParserPosition())), file, file.getParserPosition());
+        return new ParsedStatement(query, PlannedQuery.Mode.EXECUTE, change, null);
+    }
+
+    private static UserFunction buildFunction(FunctionDefinitionContext context) {
+        Map<String, SqlDataTypeSpec> types = new LinkedHashMap<>();
+        for (ParameterContext parameter : context.parameter()) {
+            String name = Nodes.unquoteText(parameter.start);
+            if (types.put(name.toLowerCase(Locale.ROOT), TypeBuilder.buildType(parameter.type(), false)) != null) {
+                throw SqlErrors.create(parameter.start, "the parameter " + name + " is declared twice");
+            }
+        }
+        return new UserFunction(
+                Nodes.unquoteText(context.name().stop), types, ExpressionBuilder.buildExpression(context.expression()));
     }
 
     private static ParsedStatement buildDrop(DropStatementContext context) {
-        if (context.TABLE() == null) {
-            throw createUsageError(context.kind);
-        }
-        String name = getPersonalName(context.name());
+        TableChange change = createChange(
+                context.IF() != null ? TableChange.Kind.DROP_IF_EXISTS : TableChange.Kind.DROP,
+                context.kind,
+                context.name());
         return new ParsedStatement(
-                selectName(context, "table_name", name),
+                selectText(
+                        context,
+                        SchemaNames.MYDB + "." + change.tableName(),
+                        change.objectType().getNoun() + "_name"),
                 PlannedQuery.Mode.EXECUTE,
-                new TableChange(context.IF() != null ? TableChange.Kind.DROP_IF_EXISTS : TableChange.Kind.DROP, name));
+                change,
+                null);
     }
 
-    /** Returns a query whose only value is the qualified {@code name}. */
-    private static SqlNode selectName(ParserRuleContext context, String columnName, String name) {
+    private static SqlNode selectText(ParserRuleContext context, String text, String columnName) {
         SqlParserPos position = Nodes.getPosition(context);
-        SqlNodeList items = SqlNodeList.of(Nodes.createCall(
+        SqlNode item = Nodes.createCall(
                 SqlStdOperatorTable.AS,
                 context,
-                Nodes.createString(SchemaNames.MYDB + "." + name, context.start),
-                new SqlIdentifier(columnName, position)));
-        return new SqlSelect(position, null, items, null, null, null, null, null, null, null, null, null, null);
+                Nodes.createString(text, context.start),
+                new SqlIdentifier(columnName, position));
+        return Nodes.createSelect(List.of(item), null, position);
     }
 
-    /** Returns NAME for {@code mydb.NAME}. */
-    private static String getPersonalName(NameContext context) {
-        List<String> names = Nodes.createIdentifier(context).names;
+    private static TableChange createChange(TableChange.Kind kind, Token keyword, NameContext name) {
+        ObjectType type = ObjectType.valueOf(keyword.getText().toUpperCase(Locale.ROOT));
+        List<String> names = Nodes.createIdentifier(name).names;
         if (names.size() != 2 || !names.getFirst().equalsIgnoreCase(SchemaNames.MYDB)) {
-            throw createUsageError(context.start);
+            throw createUsageError(name.start, keyword);
         } else if (!VALID_NAME.matcher(names.getLast()).matches()) {
             throw SqlErrors.create(
-                    context.stop, "a table name is a letter and at most 63 further letters, digits or underscores");
+                    name.stop,
+                    "a " + type.getNoun() + " name is a letter and at most 63 further letters, digits or underscores");
         }
-        return names.getLast();
+        return new TableChange(kind, type, names.getLast());
     }
 
-    static SqlErrors.TokenException createUsageError(Token token) {
+    /** @param keyword is TABLE, FUNCTION or MODEL in a valid statement */
+    static SqlErrors.TokenException createUsageError(Token token, Token keyword) {
         return SqlErrors.create(
                 token,
-                SqlErrors.describeUnexpected(token)
-                        + "; expected CREATE TABLE mydb.NAME AS SELECT ... or DROP TABLE [IF EXISTS] mydb.NAME");
+                SqlErrors.describeUnexpected(token) + "; expected "
+                        + switch (keyword.getType()) {
+                            case SqlLexer.FUNCTION ->
+                                "CREATE [OR REPLACE] FUNCTION mydb.NAME(a DOUBLE, ...) AS expression or DROP FUNCTION [IF EXISTS] mydb.NAME";
+                            case SqlLexer.MODEL ->
+                                "CREATE [OR REPLACE] MODEL mydb.NAME FROM TAP_UPLOAD.FILE or DROP MODEL [IF EXISTS] mydb.NAME";
+                            default -> "CREATE TABLE mydb.NAME AS SELECT ... or DROP TABLE [IF EXISTS] mydb.NAME";
+                        });
     }
 }

@@ -125,7 +125,7 @@ public final class JobWriteRoutes implements Routes {
         Instant destructionTime = destruction == null ? null : UwsTimes.parseTime("DESTRUCTION", destruction);
         Duration executionDuration = duration == null ? Duration.ZERO : parseDuration(duration);
         String key = IdempotencyHeader.readKey(call);
-        List<AttachedTable> uploads = context.uploadReader().readUploads(call);
+        List<AttachedTable> uploads = context.uploadReader().readUploads(call, parameters.getOrDefault("QUERY", ""));
         String parameterError = findParameterError(parameters);
         JobStatus job = jobService.createJob(new JobSubmission(
                 call.getUser().name(),
@@ -174,7 +174,13 @@ public final class JobWriteRoutes implements Routes {
                 event.setJobId(job.id());
                 event.setParameters(parameters);
                 jobService.updateJob(
-                        job.id(), parameters, context.uploadReader().readUploads(call));
+                        job.id(),
+                        parameters,
+                        context.uploadReader()
+                                .readUploads(
+                                        call,
+                                        parameters.getOrDefault(
+                                                "QUERY", job.parameters().getOrDefault("QUERY", ""))));
             });
         }
         applyLimits(request, job);

@@ -117,7 +117,7 @@ public final class SyncRoutes implements Routes {
                 call.getUserRole(),
                 query.sql(),
                 query.rowLimit(),
-                context.uploadReader().readUploads(call),
+                context.uploadReader().readUploads(call, query.sql()),
                 parameters.getOrDefault("RELEASE", ""),
                 new RetryBudget(),
                 new AtomicReference<>(QueryCost.ZERO),

@@ -21,11 +21,13 @@ import java.util.concurrent.Semaphore;
 import org.eclipse.jetty.http.MultiPart;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.util.BufferUtil;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batches;
+import org.skyshard.coordinator.query.TableChanges;
 import org.skyshard.coordinator.tapschema.AttachedTables;
 import org.skyshard.ingest.reader.TableDecoder;
 import org.skyshard.ingest.reader.TableFiles;
@@ -57,7 +59,7 @@ public final class UploadReader implements AutoCloseable {
         }
 
         /** Interrupting the caller interrupts the decoder. */
-        Optional<TableFiles.Table> tryReadTable(String user, TableDecoder decoder, long availableBytes) {
+        Optional<TableFiles.Table> tryReadTable(String user, Decoder decoder, long availableBytes) {
             Semaphore permits = permitsByUser.get(user);
             FutureTask<Optional<TableFiles.Table>> task =
                     new FutureTask<>(() -> Optional.ofNullable(decoder.tryReadTable(availableBytes)));
@@ -75,7 +77,13 @@ public final class UploadReader implements AutoCloseable {
         }
     }
 
-    private record OpenUpload(String name, TableDecoder decoder, DecoderPool pool) {}
+    @FunctionalInterface
+    private interface Decoder {
+        /** Returns null if the table needs more than {@code availableBytes}. */
+        TableFiles.@Nullable Table tryReadTable(long availableBytes) throws IOException;
+    }
+
+    private record OpenUpload(String name, Decoder decoder, DecoderPool pool) {}
 
     private static final String INLINE_SCHEME = "param:";
     private static final long MAX_SMALL_FILE_BYTES = 256 << 10;
@@ -99,25 +107,32 @@ public final class UploadReader implements AutoCloseable {
         this.maxRows = maxRows;
     }
 
-    List<AttachedTable> readUploads(HttpCall call) throws IOException {
+    /** The uploads of a CREATE MODEL statement are ONNX files. */
+    List<AttachedTable> readUploads(HttpCall call, String sql) throws IOException {
         List<OpenUpload> uploads = new ArrayList<>();
         for (Upload upload : parseUploads(call.getParameters())) {
-            uploads.add(openUpload(call, upload));
+            uploads.add(openUpload(call, upload, TableChanges.createsModel(sql)));
         }
         if (uploads.isEmpty()) {
             return List.of();
         }
+        // Validating a model needs about three times its size for a moment.
+        boolean isModel = TableChanges.createsModel(sql);
+        long byteLimit = isModel ? memory.getTotalBytes() : maxBytes;
         // The decoded size is unknown in advance. Reserving the limit for each upload would run them one at a time.
         for (long estimatedBytes = 3 * call.getParameters().getPartBytes() + (256 << 10); ; estimatedBytes *= 2) {
-            List<AttachedTable> tables = readTables(call, uploads, Math.min(maxBytes, estimatedBytes));
+            List<AttachedTable> tables = readTables(call, uploads, Math.min(byteLimit, estimatedBytes));
             if (!tables.isEmpty()) {
                 return tables;
             }
-            if (estimatedBytes >= maxBytes) {
+            if (estimatedBytes >= byteLimit) {
                 throw new SkyshardException(
                         ErrorCode.LIMIT_EXCEEDED,
                         "upload " + String.join(", ", Lists.transform(uploads, OpenUpload::name))
-                                + " exceeds the limit of " + maxBytes + " decoded bytes (max_upload_bytes)");
+                                + " exceeds the limit of " + byteLimit
+                                + (isModel
+                                        ? " bytes that the coordinator's heap allows for validating a model"
+                                        : " decoded bytes (max_upload_bytes)"));
             }
         }
     }
@@ -193,7 +208,7 @@ public final class UploadReader implements AutoCloseable {
         return tables;
     }
 
-    private OpenUpload openUpload(HttpCall call, Upload upload) throws IOException {
+    private OpenUpload openUpload(HttpCall call, Upload upload, boolean isModel) throws IOException {
         String name = upload.name();
         if (!upload.location().startsWith(INLINE_SCHEME)) {
             throw createError("upload " + name + " must be inline (param:PART): this service does not fetch URLs");
@@ -204,6 +219,9 @@ public final class UploadReader implements AutoCloseable {
             throw createError("upload " + name + " needs a multipart/form-data part named '" + partName + "'");
         }
         DecoderPool pool = part.getLength() <= MAX_SMALL_FILE_BYTES ? smallFilePool : largeFilePool;
+        if (isModel) {
+            return new OpenUpload(name, availableBytes -> ModelUploads.tryReadModel(part, availableBytes), pool);
+        }
         TableFile file = part instanceof MultiPart.PathPart stored
                 ? new TableFile(stored.getPath(), "upload " + name)
                 : TableFile.wrapBytes(
@@ -213,7 +231,7 @@ public final class UploadReader implements AutoCloseable {
                 new TableDecoder(file.withFileName(part.getFileName())
                         .withOptions(upload.options())
                         .withSpillContext(new UploadResources(call.getTemporaryDirectory()))
-                        .withLimits(DecodingLimits.createForUpload(maxBytes, maxRows))),
+                        .withLimits(DecodingLimits.createForUpload(maxBytes, maxRows)))::tryReadTable,
                 pool);
     }
 

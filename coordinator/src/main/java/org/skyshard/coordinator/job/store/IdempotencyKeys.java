@@ -165,7 +165,8 @@ public final class IdempotencyKeys {
                 .setOriginalJobId(job.getId())
                 .setPhase(job.getPhase())
                 .setRelease(job.getRelease())
-                .setCreatedTableName(job.getTableName())
+                .setCreatedTableName(TableDirectory.getCreatedName(job))
+                .setObjectType(job.getObjectType())
                 .setRowCount(job.getRowCount())
                 .setByteCount(job.getByteCount());
         if (job.hasError()) {

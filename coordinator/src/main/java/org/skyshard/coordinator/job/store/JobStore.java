@@ -306,8 +306,12 @@ public final class JobStore {
                 id, change, otherOperations, ThreadLocalRandom.current().nextLong(), true);
     }
 
-    /** Returns the operations that delete a job and its table, or none if the job holds no table. */
-    public List<MetadataOperation> createDropOperations(String id, long destructionMillis) {
+    /**
+     * Returns the operations that delete a job and its table, or none if the job holds no table.
+     *
+     * @param isReplaced whether the same commit adds another table of that name, and so updates the user's list itself
+     */
+    public List<MetadataOperation> createDropOperations(String id, long destructionMillis, boolean isReplaced) {
         VersionedRecord current = findVersionedRecord(id).orElse(null);
         if (current == null || !TableDirectory.holdsTable(current.record())) {
             return List.of();
@@ -318,6 +322,9 @@ public final class JobStore {
                 .build();
         List<MetadataOperation> operations =
                 getDerivedOperations(current.record(), tombstone, current.version() + 1, false);
+        if (!isReplaced) {
+            operations.add(tables.createUpdate(tombstone));
+        }
         operations.add(
                 new MetadataOperation.Update(JobIds.getRecordPath(id), serializeRecord(tombstone), current.version()));
         return operations;
@@ -345,6 +352,9 @@ public final class JobStore {
             JobRecord updated = builder.setWriteId(writeId).build();
             List<MetadataOperation> operations =
                     getDerivedOperations(current.record(), updated, current.version() + 1, attempt > 0);
+            if (TableDirectory.holdsTable(current.record()) != TableDirectory.holdsTable(updated)) {
+                operations.add(tables.createUpdate(updated));
+            }
             operations.addAll(otherOperations.get());
             operations.add(new MetadataOperation.Update(
                     JobIds.getRecordPath(id), serializeRecord(updated), current.version()));
@@ -419,9 +429,7 @@ public final class JobStore {
         } else if (getPins(after).isEmpty()) {
             addUnpinOperations(getPins(before), id, isRetry, operations);
         }
-        if (TableDirectory.holdsTable(before) != TableDirectory.holdsTable(after)) {
-            operations.add(tables.createUpdate(after));
-        }
+
         JobUsageChange usage = UsageChanges.describeChange(before, after, newVersion);
         if (usage.hasBefore() != usage.hasAfter() || !usage.getBefore().equals(usage.getAfter())) {
             operations.add(new MetadataOperation.Create(

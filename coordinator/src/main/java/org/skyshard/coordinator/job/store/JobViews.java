@@ -46,7 +46,7 @@ public record JobViews(JobFiles files) {
     }
 
     static long getRowCount(JobRecord record) {
-        return TableDirectory.holdsTable(record) ? 1 : record.getRowCount();
+        return !TableDirectory.getCreatedName(record).isEmpty() ? 1 : record.getRowCount();
     }
 
     /** A job that failed or was aborted has deleted its output, and tables have their own quota. */

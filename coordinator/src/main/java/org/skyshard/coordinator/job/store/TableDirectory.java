@@ -19,6 +19,8 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.SchemaNames;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.PersonalTableList;
+import org.skyshard.planner.api.ObjectType;
+import org.skyshard.planner.api.TableChange;
 
 /**
  * The names of each user's personal tables, in one metadata entry for each user. The entry changes in the same commit as
@@ -32,6 +34,16 @@ public final class TableDirectory {
     private final Settings settings;
     private volatile Function<String, OptionalLong> byteLimitsByUser = _ -> OptionalLong.empty();
 
+    public static final class DuplicateNameException extends SkyshardException {
+        private static final long serialVersionUID = 1;
+
+        private DuplicateNameException(ObjectType type, String name) {
+            super(
+                    ErrorCode.INVALID_QUERY,
+                    type.getNoun() + " " + SchemaNames.MYDB + "." + name + " already exists; drop it first");
+        }
+    }
+
     public TableDirectory(MetadataStore metadata, Settings settings) {
         this.metadata = metadata;
         this.settings = settings;
@@ -41,15 +53,28 @@ public final class TableDirectory {
         return !record.getTableName().isEmpty() && !record.getDeleted();
     }
 
+    /** Returns the name that the statement of a job or an outcome record has created, or an empty string. */
+    public static String getCreatedName(JobRecord record) {
+        return record.getTableName().isEmpty() ? record.getCreatedTableName() : record.getTableName();
+    }
+
     public static Optional<PersonalTableList.Entry> findEntry(List<PersonalTableList.Entry> entries, String name) {
         return entries.stream()
                 .filter(entry -> entry.getName().equalsIgnoreCase(name))
                 .findFirst();
     }
 
-    /** Returns the value of {@code JobRecord.dropped_job_id} for a DROP TABLE of {@code name}. */
-    public static String getDroppedJobId(List<PersonalTableList.Entry> entries, String name) {
-        return findEntry(entries, name).map(PersonalTableList.Entry::getJobId).orElse("none");
+    public static List<PersonalTableList.Entry> selectEntries(List<PersonalTableList.Entry> entries, ObjectType type) {
+        return entries.stream()
+                .filter(entry -> entry.getObjectType() == type.ordinal())
+                .toList();
+    }
+
+    /** Returns the job whose table a statement drops or replaces, or "none". */
+    public static String getDroppedJobId(List<PersonalTableList.Entry> entries, TableChange change) {
+        return findEntry(selectEntries(entries, change.objectType()), change.tableName())
+                .map(PersonalTableList.Entry::getJobId)
+                .orElse("none");
     }
 
     public void setByteLimits(Function<String, OptionalLong> limits) {
@@ -63,11 +88,9 @@ public final class TableDirectory {
 
     /** Throws unless a table with this name and size may be added to the user's {@code entries}. */
     public void checkAddition(String user, List<PersonalTableList.Entry> entries, String name, long byteCount) {
-        if (findEntry(entries, name).isPresent()) {
-            throw new SkyshardException(
-                    ErrorCode.INVALID_QUERY,
-                    "table " + SchemaNames.MYDB + "." + name + " already exists; drop it first");
-        }
+        findEntry(entries, name).ifPresent(entry -> {
+            throw new DuplicateNameException(ObjectType.fromNumber(entry.getObjectType()), name);
+        });
         int tableLimit = settings.getValue(NodeSettings.MYDB_TABLES_PER_USER);
         if (entries.size() >= tableLimit) {
             throw new SkyshardException(
@@ -87,17 +110,19 @@ public final class TableDirectory {
         }
     }
 
-    /** Returns the operation that adds the record's table, or removes it if the record is a tombstone. */
+    /** Returns the operation that adds the record's table in place of any that it replaces, or removes it if the record is a tombstone. */
     MetadataOperation createUpdate(JobRecord record) {
         String path = getPath(record.getUser());
         Optional<VersionedValue> value = metadata.getValue(path);
         List<PersonalTableList.Entry> entries = new ArrayList<>(parseEntries(value));
         entries.removeIf(entry -> entry.getJobId().equals(record.getId()));
         if (holdsTable(record)) {
+            entries.removeIf(entry -> entry.getJobId().equals(record.getReplacedJobId()));
             checkAddition(record.getUser(), entries, record.getTableName(), record.getByteCount());
             entries.add(PersonalTableList.Entry.newBuilder()
                     .setName(record.getTableName())
                     .setJobId(record.getId())
+                    .setObjectType(record.getObjectType())
                     .setByteCount(record.getByteCount())
                     .setEndTime(record.getEndTime())
                     .build());

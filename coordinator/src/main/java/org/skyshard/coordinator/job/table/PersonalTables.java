@@ -26,6 +26,7 @@ import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.PersonalTableList;
 import org.skyshard.coordinator.query.UserTables;
 import org.skyshard.exchange.memory.CoordinatorMemory;
+import org.skyshard.planner.api.ObjectType;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,10 +61,12 @@ public final class PersonalTables implements UserTables {
         results = new ResultTables(store, files, memory.tableCache, memory.tableReads);
     }
 
-    public static SkyshardException createUnknownTable(String name, List<PersonalTableList.Entry> entries) {
+    public static SkyshardException createUnknownTable(
+            ObjectType type, String name, List<PersonalTableList.Entry> allEntries) {
+        List<PersonalTableList.Entry> entries = TableDirectory.selectEntries(allEntries, type);
         return new SkyshardException(
                 ErrorCode.INVALID_QUERY,
-                "unknown table " + SchemaNames.MYDB + "." + name + "; available: "
+                "unknown " + type.getNoun() + " " + SchemaNames.MYDB + "." + name + "; available: "
                         + (entries.isEmpty()
                                 ? "none"
                                 : String.join(", ", Lists.transform(entries, PersonalTableList.Entry::getName))));
@@ -80,21 +83,31 @@ public final class PersonalTables implements UserTables {
     }
 
     @Override
-    public PinnedTable pinTable(QueryRequest request, String queryId, String schemaName, String tableName) {
+    public PinnedTable pinTable(
+            QueryRequest request, String queryId, ObjectType expectedType, String schemaName, String tableName) {
         String qualifiedName = schemaName + "." + tableName.toLowerCase(Locale.ROOT);
         if (schemaName.equals(SchemaNames.MYJOBS)) {
             checkJobResult(request.user(), tableName);
-            return pinResult(tableName, qualifiedName);
+            return tryPinResult(tableName, qualifiedName).orElseThrow(() -> createDroppedTable(qualifiedName));
         }
         request.role().checkPersonalTables();
-        List<PersonalTableList.Entry> entries = listCurrentEntries(request.user());
-        PersonalTableList.Entry entry =
-                TableDirectory.findEntry(entries, tableName).orElseThrow(() -> createUnknownTable(tableName, entries));
-        String jobId = entry.getJobId();
-        // A job's next owner reads the files again, so a job pins even a cached table.
-        return results.findCachedTable(jobId, entry.getEndTime())
-                .filter(_ -> !JobIds.isValid(queryId))
-                .orElseGet(() -> pinResult(jobId, qualifiedName));
+        Optional<PinnedTable> pinned = Optional.empty();
+        // A replacement between the two reads deletes the record, but leaves the name valid.
+        for (String previousJobId = ""; pinned.isEmpty(); ) {
+            List<PersonalTableList.Entry> entries = listCurrentEntries(request.user());
+            PersonalTableList.Entry entry = TableDirectory.findEntry(entries, tableName)
+                    .orElseThrow(() -> createUnknownTable(expectedType, tableName, entries));
+            String jobId = entry.getJobId();
+            // A job's next owner reads the files again, so a job pins even a cached table.
+            pinned = results.findCachedTable(jobId, ObjectType.fromNumber(entry.getObjectType()), entry.getEndTime())
+                    .filter(_ -> !JobIds.isValid(queryId))
+                    .or(() -> tryPinResult(jobId, qualifiedName));
+            if (pinned.isEmpty() && jobId.equals(previousJobId)) {
+                throw createDroppedTable(qualifiedName);
+            }
+            previousJobId = jobId;
+        }
+        return pinned.get();
     }
 
     private void checkJobResult(String user, String jobId) {
@@ -114,15 +127,18 @@ public final class PersonalTables implements UserTables {
         }
     }
 
-    private PinnedTable pinResult(String jobId, String qualifiedName) {
+    private Optional<PinnedTable> tryPinResult(String jobId, String qualifiedName) {
         Subscription pin = pins.addEphemeralPin(jobId);
         // The query's own thread may be interrupted, and need not wait for the quorum.
         Subscription unpinning = () -> Thread.startVirtualThread(() -> removePin(jobId, pin));
         try {
-            JobRecord record = store.findRecord(jobId)
+            Optional<PinnedTable> table = store.findRecord(jobId)
                     .filter(found -> !found.getDeleted())
-                    .orElseThrow(() -> createDroppedTable(qualifiedName));
-            return results.openTable(record, qualifiedName, unpinning);
+                    .map(record -> results.openTable(record, qualifiedName, unpinning));
+            if (table.isEmpty()) {
+                unpinning.close();
+            }
+            return table;
         } catch (RuntimeException | Error e) {
             unpinning.close();
             throw e;
@@ -157,7 +173,7 @@ public final class PersonalTables implements UserTables {
             return List.of();
         }
         return Concurrency.mapInParallel(
-                        listCurrentEntries(user),
+                        TableDirectory.selectEntries(listCurrentEntries(user), ObjectType.TABLE),
                         entry -> store.findRecord(entry.getJobId())
                                 .filter(TableDirectory::holdsTable)
                                 .map(record -> describeTable(record, needsColumns)))

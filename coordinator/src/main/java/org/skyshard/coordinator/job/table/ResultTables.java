@@ -38,6 +38,7 @@ import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.exchange.memory.CachePool;
 import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.exchange.protocol.StoredRows;
+import org.skyshard.planner.api.ObjectType;
 
 /** Opens the results of jobs as tables. A small one is held in memory like an upload; workers scan the others. Thread-safe. */
 final class ResultTables {
@@ -73,7 +74,8 @@ final class ResultTables {
     }
 
     /** {@code unpinning} runs when the table is closed. */
-    private record OpenTable(String jobId, AttachedTable table, Supplier<ResultBlocks> blocks, Subscription unpinning)
+    private record OpenTable(
+            String jobId, ObjectType type, AttachedTable table, Supplier<ResultBlocks> blocks, Subscription unpinning)
             implements UserTables.PinnedTable {
         @Override
         public String getJobId() {
@@ -83,6 +85,11 @@ final class ResultTables {
         @Override
         public AttachedTable getTable() {
             return table;
+        }
+
+        @Override
+        public ObjectType getObjectType() {
+            return type;
         }
 
         @Override
@@ -100,10 +107,11 @@ final class ResultTables {
     }
 
     /** Returns a table that is in memory, and so needs no pin. */
-    Optional<UserTables.PinnedTable> findCachedTable(String jobId, long endMillis) {
+    Optional<UserTables.PinnedTable> findCachedTable(String jobId, ObjectType type, long endMillis) {
         return Optional.ofNullable(smallTables.synchronous().getIfPresent(new ResultKey(jobId, endMillis)))
                 .map(table -> new OpenTable(
                         jobId,
+                        type,
                         table,
                         () -> {
                             throw new IllegalStateException("the result of job " + jobId + " is attached");
@@ -113,7 +121,10 @@ final class ResultTables {
 
     UserTables.PinnedTable openTable(JobRecord record, String qualifiedName, Subscription unpinning) {
         TableSchema schema = describeTable(record, qualifiedName);
-        AttachedTable table = schema.estimateBytes(schema.rowCount()) <= MAXIMUM_ATTACHED_BYTES
+        ObjectType type = ObjectType.fromNumber(record.getObjectType());
+        // The nodes that apply a model read its file themselves.
+        AttachedTable table = type != ObjectType.MODEL
+                        && schema.estimateBytes(schema.rowCount()) <= MAXIMUM_ATTACHED_BYTES
                         && schema.rowCount() <= MAXIMUM_ATTACHED_ROW_COUNT
                 ? attachTable(record, qualifiedName)
                 : new AttachedTable(schema, List.of());
@@ -124,7 +135,7 @@ final class ResultTables {
                 .build(id ->
                         new ResultBlocks(files.readResult(store.findRecord(id).orElse(record))));
         blocks.put(record.getId(), new ResultBlocks(files.readResult(record)));
-        return new OpenTable(record.getId(), table, () -> blocks.get(record.getId()), unpinning);
+        return new OpenTable(record.getId(), type, table, () -> blocks.get(record.getId()), unpinning);
     }
 
     TableSchema describeTable(JobRecord record, String name) {

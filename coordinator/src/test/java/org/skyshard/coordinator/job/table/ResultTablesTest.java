@@ -29,6 +29,7 @@ import org.skyshard.coordinator.protocol.Payload;
 import org.skyshard.coordinator.protocol.StoredColumn;
 import org.skyshard.exchange.memory.CachePool;
 import org.skyshard.exchange.memory.MemoryPool;
+import org.skyshard.planner.api.ObjectType;
 
 class ResultTablesTest {
     private static final String JOB_ID = JobIds.createId("user", 0);
@@ -106,7 +107,8 @@ class ResultTablesTest {
                     .setEndTime(endMillis)
                     .setResult(Payload.newBuilder().setInline(result.toByteString()))
                     .build();
-            assertThat(tables.findCachedTable(JOB_ID, endMillis)).isEmpty();
+            assertThat(tables.findCachedTable(JOB_ID, ObjectType.TABLE, endMillis))
+                    .isEmpty();
             assertThat(tables.openTable(record, "mydb.t", () -> {})
                             .getTable()
                             .schema()
@@ -114,7 +116,8 @@ class ResultTablesTest {
                             .getFirst()
                             .name())
                     .isEqualTo("x" + endMillis);
-            assertThat(tables.findCachedTable(JOB_ID, endMillis)).isPresent();
+            assertThat(tables.findCachedTable(JOB_ID, ObjectType.TABLE, endMillis))
+                    .isPresent();
         }
     }
 

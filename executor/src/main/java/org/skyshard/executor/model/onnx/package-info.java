@@ -1,0 +1,2 @@
+/** Reads ONNX files in place, within a memory limit. */
+package org.skyshard.executor.model.onnx;

@@ -1,0 +1,2 @@
+/** Compiles ONNX models, and applies them to rows. */
+package org.skyshard.executor.model;
