@@ -11,6 +11,7 @@ import org.skyshard.cluster.transfer.FileRelayService;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.coordinator.api.RunningQueryService;
+import org.skyshard.coordinator.assignment.ScanAssignment;
 import org.skyshard.coordinator.forwarding.PeerService;
 import org.skyshard.coordinator.forwarding.QueryRouter;
 import org.skyshard.coordinator.job.JobSystem;
@@ -37,6 +38,7 @@ public final class CoordinatorNode implements AutoCloseable {
     private final CoordinatorMemory memory;
     private final QueryPreparer preparer;
 
+    private final ScanAssignment assignment;
     private final QueryRouter router;
     private final PeerService peerService;
     private final JobSystem jobs;
@@ -66,6 +68,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 health,
                 () -> runtime.getReleaseCatalog().createReplicaPolicy().countMinimumDomains(2));
         PartialLeases leases = new PartialLeases(health);
+        this.assignment = new ScanAssignment(runtime.getLocalNode(), runtime.getMembership(), runtime.getChannels());
         AttachedTables attachedTables = new AttachedTables();
         AdmissionQueue admission = createAdmissionQueue(runtime);
         this.localExecutor = new TaskExecutor(
@@ -98,7 +101,8 @@ public final class CoordinatorNode implements AutoCloseable {
                 localExecutor,
                 attachedTables,
                 leases,
-                admission);
+                admission,
+                assignment);
         SynchronousQueries queries = new SynchronousQueries(
                 runtime.getConfiguration(),
                 memory,
@@ -167,6 +171,7 @@ public final class CoordinatorNode implements AutoCloseable {
                         localExecutor.getScopes().getLeaseDuration().dividedBy(8),
                         leases::renewAll),
                 new BackgroundTask("lease release", Duration.ofSeconds(3), leases::sendDeferredReleases),
+                new BackgroundTask("scan assignment", ScanAssignment.SYNCHRONIZATION_INTERVAL, assignment::synchronize),
                 new BackgroundTask("admission", Duration.ofSeconds(1), admission::admitRequests));
     }
 
@@ -196,6 +201,7 @@ public final class CoordinatorNode implements AutoCloseable {
     public void start() {
         runtime.getServer().addService(taskService);
         runtime.getServer().addService(peerService);
+        runtime.getServer().addService(assignment);
         runtime.getServer()
                 .addDiskBoundService(new FileRelayService(runtime.getFileStore(), runtime.getReplicatedFiles()));
         runtime.getServer().addService(runningQueries);

@@ -1,5 +1,6 @@
 package org.skyshard.worker;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
@@ -18,27 +19,31 @@ import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.io.HungDisks;
 import org.skyshard.common.io.IoClass;
 import org.skyshard.common.io.ScheduledChannel;
+import org.skyshard.exchange.ColumnSetCodec;
+import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.partial.PartialFile;
 import org.skyshard.exchange.partial.PartialPacker;
 import org.skyshard.exchange.partial.QueryScopes;
 import org.skyshard.exchange.partial.RowGroupMeasurer;
+import org.skyshard.exchange.protocol.CacheCapacity;
 import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.exchange.protocol.ChunkRowsList;
 import org.skyshard.exchange.protocol.ChunkServiceGrpc;
+import org.skyshard.exchange.protocol.ColumnSets;
 import org.skyshard.exchange.protocol.LocateIdsRequest;
 import org.skyshard.exchange.protocol.MeasureRowGroupsRequest;
 import org.skyshard.exchange.protocol.MeasureRowGroupsResponse;
 import org.skyshard.exchange.protocol.PackPartialsRequest;
 import org.skyshard.exchange.protocol.PersistPartialRequest;
 import org.skyshard.exchange.protocol.PersistPartialResponse;
-import org.skyshard.exchange.protocol.PrioritizeRequest;
-import org.skyshard.exchange.protocol.PrioritizeResponse;
+import org.skyshard.exchange.protocol.TransferOffer;
 import org.skyshard.exchange.protocol.YieldRequest;
 import org.skyshard.exchange.protocol.YieldResponse;
 import org.skyshard.exchange.task.ExecutionThreads;
 import org.skyshard.storage.file.LookupBudget;
 import org.skyshard.storage.release.RowLocation;
 import org.skyshard.storage.release.TableIndex;
+import org.skyshard.storage.scan.ColumnKey;
 import org.skyshard.worker.convoy.ConvoyScheduler;
 
 /** The RPCs that only workers serve. */
@@ -102,7 +107,11 @@ final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     public void yieldChunks(YieldRequest request, StreamObserver<YieldResponse> observer) {
         RpcErrors.sendResponse(observer, () -> {
             return YieldResponse.newBuilder()
-                    .setChunkCount(convoys.yieldChunks(request))
+                    .setChunkCount(
+                            request.getForced()
+                                    ? convoys.yieldChunks(
+                                            request.getManifestHash(), UnitSets.decode(request.getChunks()))
+                                    : 0)
                     .build();
         });
     }
@@ -120,10 +129,24 @@ final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     }
 
     @Override
-    public void prioritizeScan(PrioritizeRequest request, StreamObserver<PrioritizeResponse> observer) {
+    public void transferChunks(TransferOffer offer, StreamObserver<YieldResponse> observer) {
+        RpcErrors.sendResponse(
+                observer,
+                () -> YieldResponse.newBuilder()
+                        .setChunkCount(convoys.transferChunks(offer))
+                        .build());
+    }
+
+    @Override
+    public void setCachedColumns(ColumnSets request, StreamObserver<CacheCapacity> observer) {
         RpcErrors.sendResponse(observer, () -> {
-            convoys.prioritizeScan(request);
-            return PrioritizeResponse.getDefaultInstance();
+            Map<ColumnKey, Long> bytesByColumn = Maps.transformValues(
+                    ColumnSetCodec.decodeColumns(request),
+                    byteCount -> byteCount / Math.max(1, request.getWorkerCount()));
+            storage.getScanStore().columnCache.selectColumns(bytesByColumn);
+            return CacheCapacity.newBuilder()
+                    .setByteCount(storage.getScanStore().getColumnCacheBytes())
+                    .build();
         });
     }
 

@@ -66,7 +66,7 @@ final class LookupRunner implements ChunkTaskRunner {
         } catch (RuntimeException | Error e) {
             task.fail(e);
         }
-        task.finish(false);
+        task.finish();
     }
 
     private final class Lookup {

@@ -13,6 +13,11 @@ final class DepthLimit {
     /** One request waits in the device while another is served. */
     private static final int MINIMUM_OPERATION_COUNT = 2;
 
+    /** Small requests would otherwise be limited by their latency, which is long on a shared disk or a busy processor. */
+    private static final int MINIMUM_SMALL_OPERATION_COUNT = 4;
+
+    private static final long SMALL_OPERATIONS_BYTES = 128 << 10;
+
     private long byteLimit;
     private long operationLimit;
     private long outstandingBytes;
@@ -24,6 +29,7 @@ final class DepthLimit {
 
     boolean hasCapacity() {
         return outstandingCount < MINIMUM_OPERATION_COUNT
+                || outstandingCount < MINIMUM_SMALL_OPERATION_COUNT && outstandingBytes < SMALL_OPERATIONS_BYTES
                 || outstandingCount < operationLimit && outstandingBytes < byteLimit;
     }
 

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 
-/** Admits the reads or the writes of one disk, by start-time fair queueing among their classes. Thread-safe. */
+/** Admits the reads or the writes of one disk, by start-time fair queueing among their classes. The small requests of a class have their own turns, so that they do not wait for its large ones. Thread-safe. */
 final class RequestQueue {
     /** The share of the disk that any request counts as. */
     private static final int MINIMUM_COST_BYTES = 64 << 10;
@@ -26,7 +26,7 @@ final class RequestQueue {
 
     private final ReentrantLock lock = new ReentrantLock();
     private final Queue<Waiter> waiters = new PriorityQueue<>(Comparator.comparingLong(Waiter::startTag));
-    private final long[] finishTags = new long[IoClass.values().length];
+    private final long[] finishTags = new long[2 * IoClass.values().length];
     private final DepthLimit depth = new DepthLimit();
     private final Pacer pacer = new Pacer(System.nanoTime());
     private long virtualTime;
@@ -36,8 +36,9 @@ final class RequestQueue {
     void startRequest(IoClass ioClass, long byteCount) throws ClosedByInterruptException {
         lock.lock();
         try {
-            Waiter waiter = new Waiter(Math.max(virtualTime, finishTags[ioClass.ordinal()]), lock.newCondition());
-            finishTags[ioClass.ordinal()] = waiter.startTag + Math.max(MINIMUM_COST_BYTES, byteCount) / ioClass.weight;
+            int flow = 2 * ioClass.ordinal() + (byteCount <= MINIMUM_COST_BYTES ? 0 : 1);
+            Waiter waiter = new Waiter(Math.max(virtualTime, finishTags[flow]), lock.newCondition());
+            finishTags[flow] = waiter.startTag + Math.max(MINIMUM_COST_BYTES, byteCount) / ioClass.weight;
             awaitAdmission(waiter);
             virtualTime = waiter.startTag;
             long nanos = System.nanoTime();

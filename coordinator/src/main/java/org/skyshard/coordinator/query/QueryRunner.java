@@ -19,6 +19,7 @@ import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.QueryTrace;
+import org.skyshard.coordinator.assignment.ScanAssignment;
 import org.skyshard.coordinator.node.NodeHealth;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.query.RpcEnvironment.Notification;
@@ -66,7 +67,8 @@ public final class QueryRunner {
     private final SchedulerSettings settings;
     private final QueryRegistry registry;
     private final ChunkSelector chunkSelector;
-    private final WorkerLoads workerLoads = new WorkerLoads();
+    private final ScanAssignment assignment;
+    private final WorkerLoads workerLoads;
     private final LookupLoads lookupLoads;
     private final InlineBudget inlineBudget;
     private final ExhaustedScans exhaustedScans = new ExhaustedScans();
@@ -89,7 +91,10 @@ public final class QueryRunner {
             TaskExecutor localExecutor,
             AttachedTables attachedTables,
             PartialLeases leases,
-            AdmissionQueue admission) {
+            AdmissionQueue admission,
+            ScanAssignment assignment) {
+        this.assignment = assignment;
+        this.workerLoads = new WorkerLoads(assignment.getOwners());
         this.configuration = configuration;
         this.counters = counters;
         this.membership = membership;
@@ -317,9 +322,7 @@ public final class QueryRunner {
                     key,
                     query.plan(),
                     stageChunks,
-                    query.plan().getStagesList().stream()
-                            .map(query.sources()::createStageSource)
-                            .toList(),
+                    query.sources().createStageSources(query.plan(), interactive ? Map.of() : stageChunks, assignment),
                     interactive,
                     query.user(),
                     health.getLocalNode().getProcessName(),

@@ -22,10 +22,13 @@ import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.SchemaNames;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.coordinator.api.PinnedVersions;
+import org.skyshard.coordinator.assignment.ScanAssignment;
 import org.skyshard.coordinator.schedule.ChunkReplicas;
+import org.skyshard.coordinator.schedule.StageChunks;
 import org.skyshard.coordinator.schedule.StageSource;
 import org.skyshard.exchange.protocol.StoredRows;
 import org.skyshard.executor.api.FrameCodec;
+import org.skyshard.plan.QueryPlan;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.StageModel;
@@ -35,6 +38,9 @@ import org.skyshard.storage.release.ReleaseManifest;
 
 /** The release, external catalogs and other tables that one query reads. Planning adds them; closing unpins them. */
 public final class QuerySources implements AutoCloseable {
+    /** A scan of at most this share of the chunks does not wait for the full scans' pass. */
+    private static final double MAXIMUM_REGIONAL_SHARE = 0.25;
+
     final Map<String, PinnedRelease> catalogs = new TreeMap<>();
     final Map<String, UserTables.PinnedTable> userTables = new TreeMap<>();
 
@@ -157,7 +163,26 @@ public final class QuerySources implements AutoCloseable {
                 : getRelease(name).getManifest().getSchema().getTable(name);
     }
 
-    StageSource createStageSource(Stage stage) {
+    /** @param scannedChunks by stage ID, for the stages that run in convoys; those are registered with {@code assignment} */
+    List<StageSource> createStageSources(
+            QueryPlan plan, Map<Integer, StageChunks> scannedChunks, ScanAssignment assignment) {
+        List<StageSource> sources = new ArrayList<>();
+        for (Stage stage : plan.getStagesList()) {
+            StageChunks chunks = scannedChunks.get(sources.size());
+            StageSource source = createStageSource(stage);
+            if (chunks != null) {
+                ReleaseManifest manifest = getRelease(stage.getSliceTable()).getManifest();
+                int chunkCount = chunks.chunks().getCardinality();
+                source = source.withPass(
+                        assignment.registerScan(manifest, stage, chunkCount),
+                        chunkCount <= MAXIMUM_REGIONAL_SHARE * manifest.getChunkCount());
+            }
+            sources.add(source);
+        }
+        return sources;
+    }
+
+    private StageSource createStageSource(Stage stage) {
         List<String> hashes = new ArrayList<>(
                 Lists.transform(listReleases(), pin -> pin.getManifest().getHash()));
         List<String> resultJobIds = userTables.values().stream()

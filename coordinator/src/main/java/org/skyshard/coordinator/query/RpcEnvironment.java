@@ -1,7 +1,6 @@
 package org.skyshard.coordinator.query;
 
 import com.google.common.util.concurrent.MoreExecutors;
-import io.grpc.StatusException;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
 import java.time.Duration;
@@ -23,10 +22,10 @@ import org.skyshard.coordinator.schedule.SchedulerEnvironment;
 import org.skyshard.coordinator.schedule.Task;
 import org.skyshard.coordinator.schedule.WorkerLoads;
 import org.skyshard.exchange.protocol.ChunkServiceGrpc;
-import org.skyshard.exchange.protocol.PrioritizeRequest;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.protocol.TaskServiceGrpc;
+import org.skyshard.exchange.protocol.TransferOffer;
 import org.skyshard.exchange.protocol.YieldRequest;
 import org.skyshard.exchange.stream.OwnedTasks;
 
@@ -189,40 +188,20 @@ final class RpcEnvironment implements SchedulerEnvironment {
     }
 
     @Override
-    public void requestYield(List<String> workerIds, YieldRequest request) {
-        Thread.startVirtualThread(() -> {
-            for (String workerId : workerIds) {
-                if (tryYield(workerId, request)) {
-                    return;
-                }
-            }
-        });
+    public void requestYield(String workerId, YieldRequest request) {
+        var _ = findChunkService(workerId).map(stub -> stub.yieldChunks(request));
     }
 
     @Override
-    public void prioritizeScan(List<String> workerIds, PrioritizeRequest request) {
-        for (String workerId : workerIds) {
-            health.findReachableNode(workerId).ifPresent(node -> {
-                var _ = ChunkServiceGrpc.newFutureStub(channels.getChannel(node, PriorityClass.BULK))
-                        .withDeadlineAfter(10, TimeUnit.SECONDS)
-                        .prioritizeScan(request);
-            });
-        }
+    public void offerTransfer(String workerId, TransferOffer offer) {
+        var _ = findChunkService(workerId).map(stub -> stub.transferChunks(offer));
     }
 
-    private boolean tryYield(String workerId, YieldRequest request) {
-        Optional<NodeInfo> node = health.findReachableNode(workerId);
-        try {
-            return node.isPresent()
-                    && ChunkServiceGrpc.newBlockingV2Stub(channels.getChannel(node.get(), PriorityClass.BULK))
-                                    .withDeadlineAfter(1, TimeUnit.SECONDS)
-                                    .yieldChunks(request)
-                                    .getChunkCount()
-                            > 0;
-        } catch (StatusException _) {
-            // The worker's own tasks report its failure.
-            return false;
-        }
+    /** The worker's own tasks report its failure, so callers ignore the reply. */
+    private Optional<ChunkServiceGrpc.ChunkServiceFutureStub> findChunkService(String workerId) {
+        return health.findReachableNode(workerId)
+                .map(node -> ChunkServiceGrpc.newFutureStub(channels.getChannel(node, PriorityClass.BULK))
+                        .withDeadlineAfter(1, TimeUnit.SECONDS));
     }
 
     @Override

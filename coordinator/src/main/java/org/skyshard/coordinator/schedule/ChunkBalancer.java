@@ -1,64 +1,98 @@
 package org.skyshard.coordinator.schedule;
 
-import com.google.common.collect.Comparators;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.roaringbitmap.RoaringBitmap;
-import org.skyshard.exchange.Backlogs;
 import org.skyshard.exchange.UnitSets;
-import org.skyshard.exchange.protocol.PrioritizeRequest;
 import org.skyshard.exchange.protocol.TaskEvent;
+import org.skyshard.exchange.protocol.TransferOffer;
 import org.skyshard.exchange.protocol.YieldRequest;
 
-/** Finds the peers from which a worker with a short backlog should take chunks, and keeps the workers' order of scans equal. */
+/**
+ * Lets the workers that have finished a scan take chunks from the replicas that have not. The late worker decides, since only it knows
+ * which chunks it has begun. This needs no estimate of a worker's speed, and so covers every cause of slowness.
+ */
 final class ChunkBalancer {
-    private static final int MAXIMUM_ASKED_PEER_COUNT = 8;
+    private static final long MINIMUM_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+    /** A peer with other work is offered only this long after half of the workers have finished, which is beyond their usual noise. */
+    private static final long BUSY_PEER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** The tasks of a stage that one worker has finished. */
+    private record Pace(long busyNanos, int chunkCount) {
+        long getNanosPerChunk() {
+            return busyNanos / chunkCount;
+        }
+
+        Pace add(Pace later) {
+            return new Pace(busyNanos + later.busyNanos, chunkCount + later.chunkCount);
+        }
+    }
+
+    private static final class StageState {
+        final Map<String, Pace> pacesByWorker = new HashMap<>();
+        boolean hasIdleWorker;
+        boolean isHalfFinished;
+        long halfFinishedNanos;
+        long checkNanos;
+    }
 
     private final QuerySpecification query;
     private final SchedulerEnvironment environment;
+    private final UnitAssigner assigner;
+    private final Map<StageExecution, StageState> states = new LinkedHashMap<>();
 
     ChunkBalancer(QuerySpecification query, SchedulerEnvironment environment) {
         this.query = query;
         this.environment = environment;
+        assigner = new UnitAssigner(query, environment);
     }
 
+    /** Call it after the stage has handled the event. */
     void handleEvent(Task task, TaskEvent event) {
         if (event.hasBacklogNanos()) {
             recordBacklog(task, event.getBacklogNanos());
         }
-        if (event.getPrioritized()) {
-            environment.prioritizeScan(
-                    task.stage.tasks.stream().map(Task::getNodeId).distinct().toList(),
-                    PrioritizeRequest.newBuilder()
-                            .setQueryId(query.key().getId())
-                            .setStageId(task.stage.id)
-                            .build());
+        StageExecution stage = task.stage;
+        if (!event.getLast() || task.producedUnitCount == 0 || !stage.isChunkStage() || query.interactive()) {
+            return;
         }
-        if (event.getRequestsChunks() && environment.getWorkerLoads().hasTransferBudget(task.eventNanos)) {
-            requestChunks(task.stage, task.getNodeId(), event.getBacklogNanos());
+        StageState state = states.computeIfAbsent(stage, _ -> new StageState());
+        state.pacesByWorker.merge(
+                task.getNodeId(), new Pace(task.eventNanos - task.startNanos, task.producedUnitCount), Pace::add);
+        state.hasIdleWorker |= event.getBacklogNanos() == 0;
+        if (!state.isHalfFinished && state.pacesByWorker.size() >= stage.countBusyNodes()) {
+            state.isHalfFinished = true;
+            state.halfFinishedNanos = task.eventNanos;
         }
+        offerPeers(stage, state);
     }
 
     void recordBacklog(Task task, long backlogNanos) {
-        task.reportedBacklog = true;
         environment.getWorkerLoads().recordBacklog(task.getNodeId(), backlogNanos, task.eventNanos);
     }
 
-    void recordTransfer(StageExecution stage, RoaringBitmap chunks, String successorId) {
-        chunks.forEach((int chunk) -> environment
+    void recordMove(StageExecution stage, RoaringBitmap chunks, String successorId) {
+        environment
                 .getWorkerLoads()
-                .recordTransfer(query.getSource(stage).getManifestHash(), chunk, successorId, environment.getNanos()));
+                .getOwners()
+                .recordMove(query.getSource(stage).passKey(), chunks, successorId, environment.getNanos());
     }
 
-    /** Gives the workers that have returned their pending chunks back, since newer scans read those chunks there. */
-    void returnDisplacedChunks() {
+    /** Makes the offers that have become due, and gives the workers that have returned their pending chunks back. */
+    void balanceChunks() {
+        states.forEach(this::offerPeers);
         environment
                 .getWorkerLoads()
                 .getDisplacedChunks()
                 .removeDueChunks(environment)
                 .forEach((location, chunks) -> environment.requestYield(
-                        List.of(location.peerId()),
+                        location.peerId(),
                         YieldRequest.newBuilder()
                                 .setManifestHash(location.manifestHash())
                                 .setChunks(UnitSets.encode(chunks))
@@ -66,42 +100,65 @@ final class ChunkBalancer {
                                 .build()));
     }
 
-    private void requestChunks(StageExecution stage, String workerId, long backlogNanos) {
-        RoaringBitmap heldChunks = stage.failures.removeFailedUnits(
-                workerId, query.getSource(stage).replicas().getChunks(workerId));
-        List<String> peerIds = estimatePeerBacklogs(stage, heldChunks).entrySet().stream()
-                .filter(peer ->
-                        !peer.getKey().equals(workerId) && Backlogs.justifiesTransfer(peer.getValue(), backlogNanos, 1))
-                .collect(Comparators.greatest(MAXIMUM_ASKED_PEER_COUNT, Map.Entry.<String, Long>comparingByValue()))
-                .stream()
-                .map(Map.Entry::getKey)
+    private void offerPeers(StageExecution stage, StageState state) {
+        long nanos = environment.getNanos();
+        TransferOffers offers = environment.getWorkerLoads().getOffers();
+        boolean allowsBusyPeers = state.isHalfFinished && nanos - state.halfFinishedNanos >= BUSY_PEER_DELAY_NANOS;
+        if (!allowsBusyPeers && !state.hasIdleWorker
+                || Math.abs(nanos - state.checkNanos) < MINIMUM_INTERVAL_NANOS
+                || !offers.hasTransferBudget(nanos)) {
+            return;
+        }
+        state.checkNanos = nanos;
+        String passKey = query.getSource(stage).passKey();
+        List<Task> lateTasks = stage.tasks.stream()
+                .filter(task -> !task.hedged
+                        && nanos - task.nextOfferNanos >= 0
+                        && offers.isOfferDue(passKey, task.getNodeId(), nanos))
+                .sorted(Comparator.comparingInt(task -> -task.remainingUnits.getCardinality()))
                 .toList();
-        if (!peerIds.isEmpty()) {
-            environment.requestYield(
-                    peerIds,
-                    YieldRequest.newBuilder()
-                            .setManifestHash(query.getSource(stage).getManifestHash())
-                            .setSuccessorId(workerId)
-                            .setSuccessorBacklogNanos(backlogNanos)
-                            .setChunks(UnitSets.encode(heldChunks))
-                            .build());
+        for (Task task : lateTasks) {
+            // About half the time of a chunk.
+            long intervalNanos = Math.max(MINIMUM_INTERVAL_NANOS, (nanos - task.startNanos) / task.unitCount / 2);
+            task.nextOfferNanos = nanos + intervalNanos / 2;
+            Map<String, RoaringBitmap> chunksByPeer = findPeers(task, state, allowsBusyPeers, nanos);
+            if (chunksByPeer.isEmpty()) {
+                continue;
+            }
+            TransferOffer.Builder offer =
+                    TransferOffer.newBuilder().setQueryId(query.key().getId()).setStageId(stage.id);
+            chunksByPeer.forEach((peerId, chunks) -> offer.addPeersBuilder()
+                    .setId(peerId)
+                    .setChunks(UnitSets.encode(chunks))
+                    .setNanosPerChunk(Objects.requireNonNull(state.pacesByWorker.get(peerId))
+                            .getNanosPerChunk())
+                    .setReservedChunkCount(offers.reservePeer(passKey, peerId, nanos)));
+            offers.recordOffer(passKey, task.getNodeId(), nanos, intervalNanos);
+            environment.offerTransfer(task.getNodeId(), offer.build());
         }
     }
 
-    /** A task that has reported no backlog yet is assumed to be half finished. */
-    private Map<String, Long> estimatePeerBacklogs(StageExecution stage, RoaringBitmap heldChunks) {
-        long nanos = environment.getNanos();
-        Map<String, Long> backlogs = new HashMap<>();
-        heldChunks.forEach((int chunk) -> query.getSource(stage)
-                .replicas()
-                .getWorkers(chunk)
-                .forEach(peerId -> backlogs.computeIfAbsent(
-                        peerId, _ -> environment.getWorkerLoads().estimateBacklogNanos(peerId, nanos))));
-        for (Task task : stage.tasks) {
-            if (!task.reportedBacklog) {
-                backlogs.computeIfPresent(task.getNodeId(), (_, backlog) -> Math.max(backlog, nanos - task.startNanos));
+    /** Returns the replicas that have finished the stage, each with those of the task's remaining chunks that it holds. */
+    private Map<String, RoaringBitmap> findPeers(Task task, StageState state, boolean allowsBusyPeers, long nanos) {
+        StageExecution stage = task.stage;
+        ChunkReplicas replicas = query.getSource(stage).replicas();
+        Map<String, RoaringBitmap> chunksByPeer = new LinkedHashMap<>();
+        task.remainingUnits.forEach((int chunk) -> {
+            for (String peerId : replicas.getWorkers(chunk)) {
+                if (state.pacesByWorker.containsKey(peerId) && !stage.hasTaskOn(peerId)) {
+                    chunksByPeer
+                            .computeIfAbsent(peerId, _ -> new RoaringBitmap())
+                            .add(chunk);
+                }
             }
-        }
-        return backlogs;
+        });
+        chunksByPeer
+                .keySet()
+                .removeIf(peerId -> !environment.isReachable(peerId)
+                        || environment.getStallNanos(peerId) >= 0
+                        || !allowsBusyPeers && environment.getWorkerLoads().estimateBacklogNanos(peerId, nanos) > 0);
+        chunksByPeer.forEach((peerId, chunks) -> chunks.and(assigner.getUsableChunks(stage, peerId)));
+        chunksByPeer.values().removeIf(RoaringBitmap::isEmpty);
+        return chunksByPeer;
     }
 }

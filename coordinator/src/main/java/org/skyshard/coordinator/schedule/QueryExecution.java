@@ -110,7 +110,7 @@ public final class QueryExecution {
     /** Enforces the deadlines, revokes output whose holder is gone, and starts the tasks that can run. */
     public void advance() {
         if (!query.interactive()) {
-            balancer.returnDisplacedChunks();
+            balancer.balanceChunks();
         }
         if (timeouts.tryBeginCheck()) {
             checkTasks();
@@ -204,6 +204,7 @@ public final class QueryExecution {
         StageExecution stage = task.stage;
         RoaringBitmap units = UnitSets.decode(partial.getUnits());
         task.remainingUnits.andNot(units);
+        task.producedUnitCount += units.getCardinality();
         task.partialNanos = task.eventNanos;
         stage.reserveInlineBytes(task, Math.max(0, task.reservedInlineBytes - StageExecution.getInlineBytes(partial)));
         if (stage.accept(units, partial)) {
@@ -231,7 +232,7 @@ public final class QueryExecution {
         } else if (!returned.getSuccessorId().isEmpty()) {
             dispatcher.transferChunks(task.stage, units, returned.getSuccessorId());
             if (returned.getLasting()) {
-                balancer.recordTransfer(task.stage, units, returned.getSuccessorId());
+                balancer.recordMove(task.stage, units, returned.getSuccessorId());
             }
         }
     }

@@ -3,8 +3,8 @@ package org.skyshard.coordinator.schedule;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
-import org.skyshard.exchange.protocol.PrioritizeRequest;
 import org.skyshard.exchange.protocol.TaskRequest;
+import org.skyshard.exchange.protocol.TransferOffer;
 import org.skyshard.exchange.protocol.YieldRequest;
 
 /** The clock, the membership and the network as the scheduler sees them. No method blocks. */
@@ -57,11 +57,11 @@ public interface SchedulerEnvironment {
      */
     Runnable startTask(Task task, TaskRequest request);
 
-    /** Sends the request to one worker after another until one yields a chunk. Nothing depends on its effect. */
-    void requestYield(List<String> workerIds, YieldRequest request);
+    /** Nothing depends on the request's effect. */
+    void requestYield(String workerId, YieldRequest request);
 
-    /** Sends the request to all of the workers. Nothing depends on its effect. */
-    default void prioritizeScan(List<String> workerIds, PrioritizeRequest request) {}
+    /** Nothing depends on the offer's effect. */
+    default void offerTransfer(String workerId, TransferOffer offer) {}
 
     WorkerLoads getWorkerLoads();
 

@@ -51,6 +51,9 @@ final class StageExecution {
     @Nullable
     Map<Integer, String> formerWorkersByChunk;
 
+    /** When this execution first assigned a unit. */
+    long startNanos;
+
     boolean blocked;
     long blockedNanos;
     long graceNanos;
@@ -336,6 +339,10 @@ final class StageExecution {
     void addTask(Task task) {
         tasks.add(task);
         taskNodeIds.add(task.getNodeId());
+    }
+
+    int countBusyNodes() {
+        return taskNodeIds.elementSet().size();
     }
 
     boolean hasTaskOn(String nodeId) {

@@ -1,6 +1,7 @@
 package org.skyshard.coordinator.schedule;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.exchange.protocol.StoredRows;
@@ -13,6 +14,8 @@ import org.skyshard.plan.StageModel;
  * @param resultJobIds the jobs of all personal tables and results that the query pins
  * @param storedRows returns the rows of a unit of the stage's RESULT scan; null if it has none
  * @param modelRows returns the current locations of the pieces of one of the stage's models
+ * @param passKey the key of a scan's chunks in {@link org.skyshard.coordinator.assignment.ChunkOwners}
+ * @param regional whether a scan reads only a small part of the sky
  */
 public record StageSource(
         String releaseName,
@@ -20,8 +23,21 @@ public record StageSource(
         List<String> resultJobIds,
         ChunkReplicas replicas,
         @Nullable IntFunction<StoredRows> storedRows,
-        java.util.function.Function<StageModel, StoredRows> modelRows) {
-    /** Describes a stage without models. */
+        Function<StageModel, StoredRows> modelRows,
+        String passKey,
+        boolean regional) {
+    /** Describes a stage that does not run in a convoy. */
+    public StageSource(
+            String releaseName,
+            List<String> manifestHashes,
+            List<String> resultJobIds,
+            ChunkReplicas replicas,
+            @Nullable IntFunction<StoredRows> storedRows,
+            Function<StageModel, StoredRows> modelRows) {
+        this(releaseName, manifestHashes, resultJobIds, replicas, storedRows, modelRows, "", false);
+    }
+
+    /** Describes such a stage without models. */
     public StageSource(
             String releaseName,
             List<String> manifestHashes,
@@ -31,6 +47,11 @@ public record StageSource(
         this(releaseName, manifestHashes, resultJobIds, replicas, storedRows, model -> {
             throw new IllegalArgumentException("unknown model " + model.getTable());
         });
+    }
+
+    public StageSource withPass(String newPassKey, boolean isRegional) {
+        return new StageSource(
+                releaseName, manifestHashes, resultJobIds, replicas, storedRows, modelRows, newPassKey, isRegional);
     }
 
     String getManifestHash() {

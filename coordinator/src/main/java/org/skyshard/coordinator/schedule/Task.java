@@ -17,13 +17,13 @@ public final class Task {
     /** The chunks of a scan whose first replica is on another node. */
     final RoaringBitmap movedChunks = new RoaringBitmap();
 
+    final int unitCount;
     final long startNanos;
     private final String nodeId;
     Runnable cancellation = () -> {};
     boolean active = true;
     boolean reportedSlow;
     boolean hedged;
-    boolean reportedBacklog;
 
     /** Set while an isolated task waits for its turn on the node. */
     boolean awaitsIsolation;
@@ -34,6 +34,10 @@ public final class Task {
     /** The time of the start, or of the last hedge of an interactive task. */
     long hedgeNanos;
 
+    /** See {@link ChunkBalancer}. */
+    long nextOfferNanos;
+
+    int producedUnitCount;
     long partialNanos;
     long eventNanos;
     long progressCount = -1;
@@ -48,7 +52,9 @@ public final class Task {
         this.stage = stage;
         this.nodeId = nodeId;
         this.remainingUnits = units;
+        this.unitCount = Math.max(1, units.getCardinality());
         this.startNanos = startNanos;
+        this.nextOfferNanos = startNanos;
         this.hedgeNanos = startNanos;
         this.eventNanos = startNanos;
         this.partialNanos = startNanos;

@@ -152,7 +152,7 @@ final class TaskDispatcher {
             if (!trialChunks.isEmpty()) {
                 environment.startTrial(
                         workerId,
-                        () -> new TaskRequests(context, stage, 1).createRequest(trialChunks),
+                        () -> new TaskRequests(context, stage, 1).createRequest(trialChunks, new RoaringBitmap()),
                         settings.progressTimeout());
             }
         }
@@ -264,19 +264,20 @@ final class TaskDispatcher {
         }
     }
 
-    /** Moves yielded chunks to the worker that asked for them. Any that it cannot run are assigned as usual. */
+    /** Moves yielded chunks to the worker that should take them. Any that it cannot run are assigned as usual. */
     void transferChunks(StageExecution stage, RoaringBitmap chunks, String successorId) {
         RoaringBitmap transferred = RoaringBitmap.and(chunks, assigner.getUsableChunks(stage, successorId));
         if (environment.isReachable(successorId) && !transferred.isEmpty() && stage.hasCompleteInputs()) {
             counters.add("transferred_chunks", transferred.getCardinality());
             stage.startedUnits.andNot(transferred);
-            environment.getWorkerLoads().chargeTransferTask(environment.getNanos());
+            environment.getWorkerLoads().getOffers().chargeTransferTask(environment.getNanos());
             startTasks(stage, Map.of(successorId, transferred));
         }
     }
 
     private List<Task> startTasks(StageExecution stage, Map<String, RoaringBitmap> unitsByNode) {
         List<Task> tasks = new ArrayList<>();
+        stage.startNanos = stage.startedUnits.isEmpty() ? environment.getNanos() : stage.startNanos;
         TaskRequests requests = new TaskRequests(context, stage, unitsByNode.size() + stage.tasks.size());
         unitsByNode.forEach((nodeId, units) -> {
             counters.add(
@@ -292,7 +293,7 @@ final class TaskDispatcher {
             }
             stage.addTask(task);
             tasks.add(task);
-            TaskRequest request = requests.createRequest(units);
+            TaskRequest request = requests.createRequest(units, task.movedChunks);
             task.awaitsIsolation = request.getIsolated();
             counters.add("coalesced_partitions", request.getCoalescesUnits() ? units.getCardinality() : 0);
             stage.reserveInlineBytes(task, query.interactive() ? 0 : request.getInlineByteLimit());

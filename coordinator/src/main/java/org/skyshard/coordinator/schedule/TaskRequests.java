@@ -33,9 +33,6 @@ final class TaskRequests {
     private final int taskCount;
     private final boolean computesRowChecksum;
     private final boolean coalescesUnits;
-    /** The chunk whose task leads the others, or -1. All full scans have the same one. */
-    private final int leadingChunk;
-
     private final double inlineBytesPerUnit;
     private final Map<Integer, List<Partial>> outputsByStage = new HashMap<>();
     /** Each input partial without its units and payload, which would be copied for every consumer. */
@@ -58,9 +55,6 @@ final class TaskRequests {
                 && stage.computeCoalescedUnitCount(
                                 context.environment().getReachableWorkers().size())
                         > 1;
-        boolean startsScan = !query.interactive() && stage.isChunkStage() && stage.startedUnits.isEmpty();
-        this.leadingChunk =
-                startsScan ? (int) stage.getLedger().getMissingUnits().nextValue(0) : -1;
         this.inlineBytesPerUnit = (double) computeInlineBytes(context, stage)
                 / Math.max(
                         1,
@@ -79,7 +73,8 @@ final class TaskRequests {
                 context.environment().getInlineBudget().computeGrantBytes() / copyCount);
     }
 
-    TaskRequest createRequest(RoaringBitmap units) {
+    /** @param foreignChunks the units that are chunks with their first replica on another worker */
+    TaskRequest createRequest(RoaringBitmap units, RoaringBitmap foreignChunks) {
         long inlineBytes = query.interactive()
                 ? INLINE_BYTES_PER_STAGE / Math.max(1, taskCount)
                 : (long) (inlineBytesPerUnit * units.getCardinality());
@@ -88,7 +83,6 @@ final class TaskRequests {
                 .setUnits(UnitSets.encode(units))
                 .setStageTaskCount(taskCount)
                 .setCoalescesUnits(coalescesUnits)
-                .setLeading(units.contains(leadingChunk))
                 .setElapsedNanos(context.getElapsedNanos())
                 .setInputTimeoutNanos(context.getHolderTimeoutNanos())
                 .setComputesRowChecksum(computesRowChecksum)
@@ -97,6 +91,16 @@ final class TaskRequests {
                         && stage.id == query.plan().getStagesCount() - 1)
                 .setIsolated(!query.interactive() && stage.failures.needsIsolation(units))
                 .setInlineByteLimit(Math.min(MAXIMUM_INLINE_BYTES_PER_TASK, inlineBytes));
+        if (!foreignChunks.isEmpty()) {
+            request.setForeignChunks(UnitSets.encode(foreignChunks));
+        }
+        if (stage.isChunkStage() && !query.interactive()) {
+            request.setRegional(query.getSource(stage).regional())
+                    .setScanAgeNanos(
+                            stage.startedUnits.isEmpty()
+                                    ? 0
+                                    : context.environment().getNanos() - stage.startNanos);
+        }
         int groupSize = stage.getGroupSize();
         RoaringBitmap groups = groupSize == 1
                 ? units

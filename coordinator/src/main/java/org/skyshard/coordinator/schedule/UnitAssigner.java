@@ -17,7 +17,7 @@ import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
 
 /**
- * Chooses a node for each unit. A chunk goes to its first reachable replica, or to the one that recently took it over, so that all queries share its reads.
+ * Chooses a node for each unit. A chunk goes to its owner, which is its first replica unless it has moved, so that all queries share its reads.
  */
 final class UnitAssigner {
     /** A single-unit stage with a larger input runs on a worker, to keep the coordinator free for lookups. */
@@ -61,7 +61,6 @@ final class UnitAssigner {
         Map<String, NodeState> knownStates = new HashMap<>();
         Function<String, NodeState> inspection = node -> inspectNode(node, isAllowed);
         Function<String, NodeState> states = node -> knownStates.computeIfAbsent(node, inspection);
-        long nanos = environment.getNanos();
         RoaringBitmap unassignedUnits = new RoaringBitmap();
         Map<Failover, RoaringBitmap> displacedChunks = new LinkedHashMap<>();
         List<String> candidates = stage.isChunkStage() ? List.of() : getCandidates(stage);
@@ -79,7 +78,7 @@ final class UnitAssigner {
         int consumerCount = Math.max(1, Math.ceilDiv(candidates.size(), stride));
         units.forEach((int unit) -> {
             String node = stage.isChunkStage()
-                    ? findReplica(stage, unit, states, nanos, displacedChunks)
+                    ? findReplica(stage, unit, states, displacedChunks)
                     : findResultHolder(stage, unit, states);
             if (node == null) {
                 node = findNode(stage, unit, candidates, (offset + unit / groupSize) % consumerCount * stride, states);
@@ -120,14 +119,14 @@ final class UnitAssigner {
             StageExecution stage,
             int chunk,
             Function<String, NodeState> states,
-            long nanos,
             Map<Failover, RoaringBitmap> displacedChunks) {
         List<String> replicas = query.getSource(stage).replicas().getWorkers(chunk);
         String successorId = query.interactive()
                 ? null
                 : environment
                         .getWorkerLoads()
-                        .findSuccessor(query.getSource(stage).getManifestHash(), chunk, nanos);
+                        .getOwners()
+                        .findOwner(query.getSource(stage).passKey(), chunk);
         if (stage.formerWorkersByChunk != null && !replicas.isEmpty() && environment.isReachable(replicas.getFirst())) {
             successorId = stage.formerWorkersByChunk.get(chunk);
         }

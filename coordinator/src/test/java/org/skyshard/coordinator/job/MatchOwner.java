@@ -16,6 +16,7 @@ import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.assignment.ChunkOwners;
 import org.skyshard.coordinator.job.store.JobLease;
 import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.node.ClusterClock;
@@ -80,7 +81,7 @@ final class MatchOwner implements SchedulerEnvironment {
     private final MatchSimulation simulation;
     private final JobLease lease;
     private final String name;
-    private final WorkerLoads workerLoads = new WorkerLoads();
+    private final WorkerLoads workerLoads = new WorkerLoads(new ChunkOwners());
     private final InlineBudget inlineBudget = new InlineBudget(MemoryPool.createStandalone(1 << 30));
     private PreparedQuery query;
     private QueryExecution execution;
@@ -269,7 +270,7 @@ final class MatchOwner implements SchedulerEnvironment {
 
     /** The workers keep their chunks. */
     @Override
-    public void requestYield(List<String> workerIds, YieldRequest request) {}
+    public void requestYield(String workerId, YieldRequest request) {}
 
     @Override
     public WorkerLoads getWorkerLoads() {

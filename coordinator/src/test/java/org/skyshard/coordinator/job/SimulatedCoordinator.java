@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.assignment.ChunkOwners;
 import org.skyshard.coordinator.job.store.JobLease;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.protocol.JobRecord;
@@ -26,6 +27,7 @@ import org.skyshard.exchange.protocol.QueryKey;
 import org.skyshard.exchange.protocol.StreamEvent;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TaskRequest;
+import org.skyshard.exchange.protocol.TransferOffer;
 import org.skyshard.exchange.protocol.YieldRequest;
 import org.skyshard.exchange.stream.OwnedTasks;
 import org.skyshard.exchange.stream.ServedTasks;
@@ -46,7 +48,7 @@ final class SimulatedCoordinator implements SchedulerEnvironment {
             SchedulerSettings.DEFAULT.hedgeDelay(),
             15);
 
-    private final WorkerLoads workerLoads = new WorkerLoads();
+    private final WorkerLoads workerLoads = new WorkerLoads(new ChunkOwners());
     final InlineBudget inlineBudget = new InlineBudget(MemoryPool.createStandalone(1 << 30));
     private final Simulation simulation;
     private final JobLease lease;
@@ -164,9 +166,15 @@ final class SimulatedCoordinator implements SchedulerEnvironment {
     }
 
     @Override
-    public void requestYield(List<String> workerIds, YieldRequest request) {
-        workerIds.forEach(workerId -> simulation.clock.schedule(
-                5, () -> simulation.workers.get(workerId).yieldChunks(request)));
+    public void requestYield(String workerId, YieldRequest request) {
+        simulation.clock.schedule(5, () -> simulation.workers.get(workerId).yieldChunks(request.getChunks(), ""));
+    }
+
+    @Override
+    public void offerTransfer(String workerId, TransferOffer offer) {
+        TransferOffer.Peer peer = offer.getPeers(0);
+        simulation.clock.schedule(
+                5, () -> simulation.workers.get(workerId).yieldChunks(peer.getChunks(), peer.getId()));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.job;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +19,6 @@ import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PartialList;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TaskRequest;
-import org.skyshard.exchange.protocol.YieldRequest;
 
 /**
  * A node that follows the task protocol. Scanning a chunk gives one row for each partition, all marked with a number
@@ -68,16 +68,16 @@ final class SimulatedWorker {
         tasks.clear();
     }
 
-    void yieldChunks(YieldRequest request) {
+    void yieldChunks(ByteString candidates, String successorId) {
         for (RunningTask task : isResponsive() ? tasks : List.<RunningTask>of()) {
-            RoaringBitmap chunks = RoaringBitmap.and(task.pendingUnits, UnitSets.decode(request.getChunks()))
+            RoaringBitmap chunks = RoaringBitmap.and(task.pendingUnits, UnitSets.decode(candidates))
                     .limit(2);
             if (task.request.getInputsCount() == 0 && !chunks.isEmpty()) {
                 task.pendingUnits.andNot(chunks);
                 task.send(TaskEvent.newBuilder()
                         .setReturned(TaskEvent.ReturnedUnits.newBuilder()
                                 .setUnits(UnitSets.encode(chunks))
-                                .setSuccessorId(request.getSuccessorId())
+                                .setSuccessorId(successorId)
                                 .setLasting(chunks.first() % 2 == 0)));
             }
         }
@@ -114,7 +114,7 @@ final class SimulatedWorker {
                         .setFailure(Failure.newBuilder()
                                 .setCode(simulation.errorsByWorker.get(id).name())));
             } else if (pendingUnits.isEmpty()) {
-                finish(TaskEvent.newBuilder().setRequestsChunks(true).setBacklogNanos(0));
+                finish(TaskEvent.newBuilder().setBacklogNanos(0));
             } else if (request.getInputsCount() == 0) {
                 scanChunks();
             } else {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.coordinator.assignment.ChunkOwners;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.exchange.protocol.Failure;
@@ -24,7 +25,7 @@ class HedgingTest {
 
     private final List<Task> tasks = new ArrayList<>();
     private final Set<String> unreachableIds = new HashSet<>();
-    private final WorkerLoads loads = new WorkerLoads();
+    private final WorkerLoads loads = new WorkerLoads(new ChunkOwners());
     private final InlineBudget budget = new InlineBudget(MemoryPool.createStandalone(1 << 20));
     private long nanos;
     private final QueryExecution execution = createExecution();

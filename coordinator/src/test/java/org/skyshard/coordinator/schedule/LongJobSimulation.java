@@ -15,10 +15,13 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.coordinator.assignment.ChunkOwners;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
+import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.skyshard.exchange.protocol.TaskRequest;
+import org.skyshard.exchange.protocol.TransferOffer;
 import org.skyshard.exchange.protocol.YieldRequest;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.QueryPlan;
@@ -71,7 +74,7 @@ final class LongJobSimulation {
     private final List<List<String>> replicas = new ArrayList<>();
     private final Map<String, RoaringBitmap> chunksByWorker = new HashMap<>();
     private final Queue<Runnable> messages = new ArrayDeque<>();
-    private final WorkerLoads workerLoads = new WorkerLoads();
+    private final WorkerLoads workerLoads = new WorkerLoads(new ChunkOwners());
     private final InlineBudget inlineBudget = new InlineBudget(MemoryPool.createStandalone(1 << 30));
     private int maximumRequestBytes;
     private int maximumTaskCount;
@@ -210,10 +213,15 @@ final class LongJobSimulation {
         }
 
         @Override
-        public void requestYield(List<String> workerIds, YieldRequest request) {
-            forcedYieldCount += request.getForced() ? 1 : 0;
+        public void offerTransfer(String workerId, TransferOffer offer) {
+            workers.get(workerId).transferChunks(offer);
+        }
+
+        @Override
+        public void requestYield(String workerId, YieldRequest request) {
+            forcedYieldCount += 1;
             messages.add(() -> {
-                var _ = workerIds.stream().anyMatch(id -> workers.get(id).yieldChunks(request));
+                workers.get(workerId).yieldChunks(UnitSets.decode(request.getChunks()), "");
             });
         }
 

@@ -94,14 +94,14 @@ class RebalancingTest {
 
     @Test
     void refillsTheTransferBudgetAtFixedRate() {
-        WorkerLoads loads = new WorkerLoads();
+        TransferOffers loads = new TransferOffers();
         assertThat(exhaustTransferBudget(loads, 0)).isEqualTo(2000);
         assertThat(exhaustTransferBudget(loads, Duration.ofSeconds(1).toNanos()))
                 .isEqualTo(500);
         assertThat(exhaustTransferBudget(loads, Duration.ofHours(1).toNanos())).isEqualTo(2000);
     }
 
-    private static int exhaustTransferBudget(WorkerLoads loads, long nanos) {
+    private static int exhaustTransferBudget(TransferOffers loads, long nanos) {
         int taskCount = 0;
         for (; loads.hasTransferBudget(nanos); taskCount++) {
             loads.chargeTransferTask(nanos);

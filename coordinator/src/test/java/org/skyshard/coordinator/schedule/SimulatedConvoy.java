@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
-import org.skyshard.exchange.Backlogs;
 import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.protocol.Failure;
 import org.skyshard.exchange.protocol.Maintenance;
@@ -15,7 +14,7 @@ import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PartialList;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TaskRequest;
-import org.skyshard.exchange.protocol.YieldRequest;
+import org.skyshard.exchange.protocol.TransferOffer;
 import org.skyshard.exchange.task.SealInterval;
 
 /**
@@ -42,7 +41,6 @@ final class SimulatedConvoy {
     private final Map<String, Integer> fileCounts = new HashMap<>();
     private int nextChunk;
     private long chunkReadEndNanos;
-    private long requestNanos;
     private long backlogNanos;
     private List<SimulatedTask> attachedScans = List.of();
 
@@ -150,7 +148,7 @@ final class SimulatedConvoy {
                 if (!task.unsealedUnits.isEmpty()) {
                     task.sealPartial();
                 }
-                task.endTask(createEvent().setRequestsChunks(task.isScan() && tasks.size() == 1));
+                task.endTask(createEvent());
             } else if (!task.isScan() && simulation.nanos - task.sealNanos >= PARTITION_NANOS) {
                 finishPartition(task);
             }
@@ -174,13 +172,6 @@ final class SimulatedConvoy {
         attachedScans = tasks.stream()
                 .filter(task -> task.isScan() && task.pendingUnits.checkedRemove(chunk))
                 .toList();
-        if (!attachedScans.isEmpty() && simulation.nanos - requestNanos > backlogNanos / 4) {
-            requestNanos = simulation.nanos;
-            attachedScans
-                    .getLast()
-                    .listener
-                    .accept(createEvent().setRequestsChunks(true).build());
-        }
     }
 
     private void finishPartition(SimulatedTask task) {
@@ -206,28 +197,31 @@ final class SimulatedConvoy {
                 .iterator());
     }
 
-    /** Returns true if any chunk moved. The share is that of the production convoy. */
-    boolean yieldChunks(YieldRequest request) {
-        RoaringBitmap chunks = UnitSets.decode(request.getChunks());
-        if (!request.getForced()) {
+    /** Gives each peer one chunk, if that is sooner by the rule of the production convoy. */
+    void transferChunks(TransferOffer offer) {
+        for (TransferOffer.Peer peer : offer.getPeersList()) {
             RoaringBitmap pending = listPendingChunks();
-            double excessShare = 1 - (double) request.getSuccessorBacklogNanos() / backlogNanos;
-            boolean justified =
-                    Backlogs.justifiesTransfer(backlogNanos, request.getSuccessorBacklogNanos(), tasks.size());
-            chunks = RoaringBitmap.and(chunks, pending)
-                    .limit(justified ? (int) Math.ceil(pending.getCardinality() * excessShare * excessShare / 4) : 0);
+            if ((1.5 + peer.getReservedChunkCount()) * peer.getNanosPerChunk()
+                    < (1 + pending.getCardinality()) * CHUNK_READ_NANOS) {
+                yieldChunks(
+                        RoaringBitmap.and(UnitSets.decode(peer.getChunks()), pending)
+                                .limit(1),
+                        peer.getId());
+            }
         }
+    }
+
+    void yieldChunks(RoaringBitmap chunks, String successorId) {
         for (SimulatedTask task : tasks) {
             if (task.isScan() && RoaringBitmap.intersects(task.pendingUnits, chunks)) {
                 task.listener.accept(createEvent()
                         .setReturned(TaskEvent.ReturnedUnits.newBuilder()
                                 .setUnits(UnitSets.encode(RoaringBitmap.and(task.pendingUnits, chunks)))
-                                .setSuccessorId(request.getSuccessorId()))
+                                .setSuccessorId(successorId))
                         .build());
                 task.pendingUnits.andNot(chunks);
             }
         }
-        return !chunks.isEmpty();
     }
 
     int getTaskCount() {

@@ -118,10 +118,7 @@ public final class ServedTasks {
     }
 
     private static boolean isHeartbeat(TaskEvent event) {
-        return event.getKindCase() == TaskEvent.KindCase.KIND_NOT_SET
-                && !event.getLast()
-                && !event.getRequestsChunks()
-                && !event.getPrioritized();
+        return event.getKindCase() == TaskEvent.KindCase.KIND_NOT_SET && !event.getLast();
     }
 
     private void sendHeartbeatIfDue(TaskEvent event) {

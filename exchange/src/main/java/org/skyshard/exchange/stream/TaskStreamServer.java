@@ -31,10 +31,8 @@ public final class TaskStreamServer implements StreamObserver<TaskCommands> {
     }
 
     private void sendEvent(StreamEvent event) {
-        // Other workers wait for a transfer of chunks or a change of priority.
-        boolean isUrgent = event.getEvent().hasReturned()
-                || event.getEvent().getRequestsChunks()
-                || event.getEvent().getPrioritized();
+        // Other workers wait for a transfer of chunks.
+        boolean isUrgent = event.getEvent().hasReturned();
         batcher.addItem(event.getTaskId(), event, isUrgent ? 0 : tasks.getStageTaskCount(event));
     }
 

@@ -88,10 +88,7 @@ final class AdoptableTasks {
             adoptedChunkCount.add(UnitSets.decode(request.getUnits()).getLongCardinality() - chunks.getCardinality());
             if (chunks.isEmpty()) {
                 if (call.scans().isEmpty()) {
-                    listener.accept(TaskEvent.newBuilder()
-                            .setLast(true)
-                            .setRequestsChunks(true)
-                            .build());
+                    listener.accept(TaskEvent.newBuilder().setLast(true).build());
                 }
                 return () -> detachScans(call);
             }

@@ -149,23 +149,13 @@ public final class RunningTask implements FragmentContext {
         events.sendEvent(TaskEvent.newBuilder().setReturned(returned));
     }
 
-    /** Gives chunks back to the owner, for the worker that asked for them. */
+    /** Gives chunks back to the owner, for the worker that should take them. */
     public void yieldChunks(RoaringBitmap chunks, String successorId, boolean lasting) {
         events.sendEvent(TaskEvent.newBuilder()
                 .setReturned(TaskEvent.ReturnedUnits.newBuilder()
                         .setUnits(UnitSets.encode(chunks))
                         .setSuccessorId(successorId)
                         .setLasting(lasting)));
-    }
-
-    /** Asks the owner for chunks of a peer with a longer backlog. */
-    public void requestChunks() {
-        events.sendEvent(TaskEvent.newBuilder().setRequestsChunks(true));
-    }
-
-    /** Tells the owner that this leading task runs ahead of its convoy. */
-    public void reportPrioritized() {
-        events.sendEvent(TaskEvent.newBuilder().setPrioritized(true));
     }
 
     public void fail(Throwable cause) {
@@ -201,8 +191,8 @@ public final class RunningTask implements FragmentContext {
         }
     }
 
-    public void finish(boolean requestsChunks) {
-        events.stop(TaskEvent.newBuilder().setRequestsChunks(requestsChunks));
+    public void finish() {
+        events.stop(TaskEvent.newBuilder());
         permits.releaseAllPermits();
         executor.removeTask(this);
         executor.scopes.removeTask(scope, fencing);

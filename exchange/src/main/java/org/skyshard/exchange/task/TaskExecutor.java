@@ -185,7 +185,7 @@ public final class TaskExecutor implements AutoCloseable {
         if (blockage != null) {
             // BlockedTasks has logged the cause once, and refusals arrive at the rate of lookups.
             task.events.stop(TaskEvent.newBuilder().setFailure(Failures.toMessage(blockage)));
-            task.finish(false);
+            task.finish();
             return () -> {};
         }
         tasks.add(task);
@@ -193,7 +193,7 @@ public final class TaskExecutor implements AutoCloseable {
         if (request.getInteractive()) {
             Runnable withdrawal = interactiveSlots.submitTask(request.getUser(), work, refusal -> {
                 task.fail(refusal);
-                task.finish(false);
+                task.finish();
             });
             return () -> {
                 task.cancel();
@@ -264,7 +264,7 @@ public final class TaskExecutor implements AutoCloseable {
         } catch (RuntimeException | Error e) {
             task.fail(e);
         }
-        task.finish(false);
+        task.finish();
     }
 
     private void runTask(RunningTask task) {
@@ -298,7 +298,7 @@ public final class TaskExecutor implements AutoCloseable {
         if (fragment != null) {
             fragment.close();
         }
-        task.finish(false);
+        task.finish();
     }
 
     private void runUnits(RunningTask task, Fragment fragment) {

@@ -157,8 +157,8 @@ class BlockedTaskTest {
 
         assertThat(memory.interactiveOperators().getReservedBytes()).isEqualTo(1000);
         assertThat(memory.scanOperators().getReservedBytes()).isEqualTo(20);
-        lookup.finish(false);
-        scan.finish(false);
+        lookup.finish();
+        scan.finish();
         assertThat(executor.getScopes().getReservedMemoryBytes()).isZero();
     }
 
@@ -171,7 +171,7 @@ class BlockedTaskTest {
                 blockedReads.release();
                 Uninterruptibles.awaitUninterruptibly(diskCallEnd);
             }
-            task.finish(false);
+            task.finish();
         });
 
         for (int chunk = 1; chunk < BlockedTasks.MAXIMUM_COUNT; chunk++) {
@@ -209,7 +209,7 @@ class BlockedTaskTest {
                 .extracting(TaskEvent::getKindCase)
                 .containsExactly(TaskEvent.KindCase.KIND_NOT_SET, TaskEvent.KindCase.DEMOTED);
 
-        holder.finish(false);
+        holder.finish();
         assertThat(memory.wideRows().getReservedBytes()).isZero();
         var _ = executor.startTask(request, _ -> {});
         diskCallStart.await();
@@ -237,7 +237,7 @@ class BlockedTaskTest {
             assertThat(memory.wideRows().getReservedBytes()).isGreaterThan(poolBytes + 7 * rowBytes);
             assertThatThrownBy(() -> lookups.get(2).runWithWideRow(rowBytes, () -> {}))
                     .hasMessageContaining("stopped to wait");
-            lookups.forEach(lookup -> lookup.finish(false));
+            lookups.forEach(lookup -> lookup.finish());
             assertThat(memory.wideRows().getReservedBytes()).isLessThanOrEqualTo(poolBytes);
         }
         assertThat(events).filteredOn(TaskEvent::getDemoted).hasSize(2);

@@ -5,6 +5,6 @@ public interface ColumnCost {
     /** Returns the column's size in an average chunk. */
     double getBytesPerChunk();
 
-    /** Returns the share of the column's recent reads that waited for a rate limit, or for the disk unless they filled a selective cache. */
+    /** Returns the share of the column's reads that are expected to wait for the disk or for a rate limit. */
     double getMissRate();
 }

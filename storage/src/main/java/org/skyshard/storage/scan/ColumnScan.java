@@ -44,7 +44,7 @@ final class ColumnScan implements ChunkScan {
     private final List<ScanDemand> demands;
     private final List<BitSet> rowsByDemand = new ArrayList<>();
     private final List<SliceGroup> segments = new ArrayList<>();
-    private final Map<String, int[]> scanCountsByTable = new HashMap<>();
+    private final boolean fillsCache;
     private final long segmentByteLimit;
     private final int columnCount;
     private final double[] sliceBytes;
@@ -54,18 +54,23 @@ final class ColumnScan implements ChunkScan {
     private double addedCostBytes;
 
     ColumnScan(ScanStore store, ChunkRead chunkRead, String sliceTable, List<ScanDemand> demands, ScanSizes sizes) {
-        this(store, chunkRead, sliceTable, demands, sizes, Map.of());
+        this(store, chunkRead, sliceTable, demands, sizes, Map.of(), true);
     }
 
-    /** @param childPages see {@link SelectedRows} */
+    /**
+     * @param childPages see {@link SelectedRows}
+     * @param fillsCache see {@link ChunkDemand}
+     */
     ColumnScan(
             ScanStore store,
             ChunkRead chunkRead,
             String sliceTable,
             List<ScanDemand> demands,
             ScanSizes sizes,
-            Map<String, BitSet> childPages) {
+            Map<String, BitSet> childPages,
+            boolean fillsCache) {
         this.childPages = childPages;
+        this.fillsCache = fillsCache;
         this.store = store;
         this.chunkRead = chunkRead;
         this.sliceTable = sliceTable;
@@ -299,11 +304,10 @@ final class ColumnScan implements ChunkScan {
         List<ColumnCache.Column> columns =
                 store.columnCache.getColumns(chunkRead.getManifest(), table, columnIndexes, new RoaringBitmap());
         store.columnCache.prepareUse(columns);
-        int[] scanCounts = scanCountsByTable.computeIfAbsent(table, this::countScansByColumn);
         for (ColumnCache.Column column : columns) {
             boolean whole = wholeColumns.get(column.index);
             List<Extent> extents = findExtents(directory, column.index, whole ? allRows : rows.sliceRows);
-            segment.addColumn(column, scanCounts[column.index], extents);
+            segment.addColumn(column, column.isAdmitted() && (fillsCache || store.columnCache.isComplete()), extents);
             if (hasNext) {
                 segment.retainCommonBytes(
                         extents, whole ? extents : findExtents(directory, column.index, rows.nextRows));
@@ -311,17 +315,6 @@ final class ColumnScan implements ChunkScan {
         }
         segment.finishPlan(store.getPageGapBytes());
         return new ParquetTable(directory, segment);
-    }
-
-    private int[] countScansByColumn(String table) {
-        int[] counts = new int[chunkRead.getSchema(table).columns().size()];
-        for (ScanDemand demand : demands) {
-            BitSet columns = demand.getColumns(table);
-            for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
-                counts[column]++;
-            }
-        }
-        return counts;
     }
 
     private static void loadEntries(PageDirectory directory, RangeSet<Integer> rows, BitSet columns) {

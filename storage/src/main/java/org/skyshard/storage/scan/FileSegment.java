@@ -50,16 +50,16 @@ final class FileSegment implements PageSource, RangeReader {
         }
     }
 
-    /** Adds a column's extents, which may overlap, for {@code scanCount} scans. */
-    void addColumn(ColumnCache.Column column, int scanCount, List<Extent> extents) {
+    /** Adds a column's extents, which may overlap. Admitted ones are read through the page cache. */
+    void addColumn(ColumnCache.Column column, boolean admitted, List<Extent> extents) {
         long byteCount = 0;
         long missedBytes = 0;
         for (Range<Long> range : findMissingRanges(extents).asRanges()) {
-            Part part = addPart(range, column.isAdmitted());
+            Part part = addPart(range, admitted);
             byteCount += part.end() - part.offset();
-            missedBytes += store.countsAsMiss(part.source(), column.isAdmitted()) ? part.end() - part.offset() : 0;
+            missedBytes += store.countsAsMiss(part.source()) ? part.end() - part.offset() : 0;
         }
-        uses.add(new ColumnCache.Use(column, scanCount, byteCount, missedBytes));
+        uses.add(new ColumnCache.Use(column, byteCount, missedBytes));
     }
 
     /** Adds extents that count for no column. They are read through the page cache if {@code admitted}. */

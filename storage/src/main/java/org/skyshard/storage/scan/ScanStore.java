@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
@@ -23,12 +24,18 @@ public final class ScanStore {
     /** Page headers and small unused columns lie between the extents. */
     private static final int PAGE_GAP_BYTES = 8 << 10;
 
+    /** The rest is for the pages of lookups and for temporary files. */
+    private static final double CACHE_SHARE = 0.85;
+    /** If seeks are slow, a small page of a lookup saves as much time as a large read of a scan. */
+    private static final double SLOW_SEEK_CACHE_SHARE = 0.4;
+
     final SeekCost seekCost = new SeekCost(System::nanoTime);
     public final ColumnCache columnCache;
     public final ColumnSharing columnSharing = new ColumnSharing();
 
     private final FileCache files;
     private final ScanMode mode;
+    private final LongSupplier pageCacheBytes;
     private final ScanThrottle throttle;
     private final BufferPool pool = new BufferPool();
     private final LongAdder bytesRead = new LongAdder();
@@ -37,10 +44,15 @@ public final class ScanStore {
         this.files = files;
         mode = options.scanMode();
         throttle = new ScanThrottle(options.scanBytesPerSecond(), options.scanReadsPerSecond());
-        columnCache = new ColumnCache(
-                options.pageCacheBytes() < 0 ? PageCacheCapacity::estimateBytes : options::pageCacheBytes,
-                seekCost::isHigh,
-                System::nanoTime);
+        pageCacheBytes = options.pageCacheBytes() < 0 ? PageCacheCapacity::estimateBytes : options::pageCacheBytes;
+        columnCache = new ColumnCache(pageCacheBytes, System::nanoTime);
+    }
+
+    /** Returns the part of the page cache that the selected columns may use; 0 if cached reads are no faster than others. */
+    public long getColumnCacheBytes() {
+        return mode == ScanMode.DIRECT || throttle.isLimited()
+                ? 0
+                : Math.round((seekCost.isHigh() ? SLOW_SEEK_CACHE_SHARE : CACHE_SHARE) * pageCacheBytes.getAsLong());
     }
 
     /** @param chunks those that the scan reads on this worker */
@@ -79,7 +91,9 @@ public final class ScanStore {
                                         selected.stream()
                                                 .map(ChunkDemand::demand)
                                                 .toList(),
-                                        sizes)),
+                                        sizes,
+                                        Map.of(),
+                                        selected.stream().anyMatch(ChunkDemand::fillsCache))),
                         indexes));
             }
             return versions.size() == 1 ? versions.getFirst().scan() : new VersionScan(this, versions, sizes);
@@ -137,10 +151,8 @@ public final class ScanStore {
         return admitted || mode != ScanMode.AUTO ? Source.DISK_THROUGH_PAGE_CACHE : Source.DISK;
     }
 
-    /** If only some columns are cached, their admission predicts later reads better than the source of this one. */
-    boolean countsAsMiss(Source source, boolean admitted) {
-        boolean isSelective = mode == ScanMode.AUTO && !columnCache.isComplete();
-        return throttle.isLimited() || !(isSelective ? admitted : source.isResident());
+    boolean countsAsMiss(Source source) {
+        return throttle.isLimited() || !source.isResident();
     }
 
     <T> T createScan(ReleaseManifest manifest, int chunkId, Function<ChunkRead, T> factory) {

@@ -111,7 +111,7 @@ public record SelectiveScans(ScanStore store, ScanSizes sizes, ReleaseManifest m
                             .map(row -> row == parentCount ? RowLocation.ORPHANS : row)
                             .toArray()));
         }
-        return new ColumnScan(store, chunkRead, sliceTable, List.of(constrained), sizes, rows.childPages());
+        return new ColumnScan(store, chunkRead, sliceTable, List.of(constrained), sizes, rows.childPages(), true);
     }
 
     private FilterScan createConstantFilter(ChunkRead chunkRead, SelectedRows rows) {

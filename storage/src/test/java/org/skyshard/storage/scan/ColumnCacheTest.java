@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.roaringbitmap.RoaringBitmap;
@@ -17,10 +18,10 @@ class ColumnCacheTest {
     private int chunkCount;
     private long capacityBytes;
     private long nanos;
-    private final ColumnCache cache = new ColumnCache(() -> capacityBytes, () -> false, () -> nanos);
+    private final ColumnCache cache = new ColumnCache(() -> capacityBytes, () -> nanos);
 
     @Test
-    void keepsTheColumnOfTheMostScansThroughOtherScansUntilItsUseEnds(@TempDir Path root) {
+    void admitsOnlyTheSelectedColumnsWhileNotAllFit(@TempDir Path root) {
         ReleaseManifest manifest = new SampleRelease(root, DataType.BIGINT).manifest;
         chunkCount = manifest.getChunkCount();
         List<Column> columns = cache.getColumns(
@@ -28,19 +29,26 @@ class ColumnCacheTest {
         Column ra = columns.getFirst();
         Column dec = columns.getLast();
         capacityBytes = Math.round(2 * chunkCount * ra.getBytesPerChunk());
-        scanColumn(ra, 1, 8);
+        ColumnKey raKey = new ColumnKey(manifest, "star", 1);
+        ColumnKey decKey = new ColumnKey(manifest, "star", 2);
+        scanColumn(ra, 1);
         assertThat(cache.isComplete()).isTrue();
+        assertThat(ra.isAdmitted()).isTrue();
 
+        cache.selectColumns(Map.of(raKey, capacityBytes / 2));
         for (int round = 0; round < 10; round++) {
-            scanColumn(dec, 2, 1);
+            scanColumn(dec, 2);
             assertThat(columns).filteredOn(Column::isAdmitted).containsExactly(ra);
-            scanColumn(ra, 1, 8);
+            assertThat(columns).extracting(Column::getMissRate).containsExactly(0.0, 1.0);
+            scanColumn(ra, 1);
         }
         assertThat(cache.isComplete()).isFalse();
 
-        scanColumn(dec, 20, 1);
+        // A smaller cache than the other workers' must not put a scan in another convoy.
+        cache.selectColumns(Map.of(raKey, capacityBytes, decKey, capacityBytes / 2));
         assertThat(columns).filteredOn(Column::isAdmitted).containsExactly(dec);
-        scanColumn(dec, 50, 1);
+        assertThat(columns).extracting(Column::getMissRate).containsOnly(0.0);
+        scanColumn(dec, 50);
         assertThat(cache.isComplete()).isTrue();
     }
 
@@ -57,11 +65,11 @@ class ColumnCacheTest {
                 .isNotEqualTo(2 * table.rowCount() / manifest.getChunkCount());
     }
 
-    private void scanColumn(Column column, int passCount, int scanCount) {
+    private void scanColumn(Column column, int passCount) {
         for (int chunkRead = 0; chunkRead < passCount * chunkCount; chunkRead++) {
             nanos += 5_000_000_000L / chunkCount;
             cache.prepareUse(List.of(column));
-            cache.recordUses(List.of(new ColumnCache.Use(column, scanCount, Math.round(column.getBytesPerChunk()), 0)));
+            cache.recordUses(List.of(new ColumnCache.Use(column, Math.round(column.getBytesPerChunk()), 0)));
         }
     }
 }

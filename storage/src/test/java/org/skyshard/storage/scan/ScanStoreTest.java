@@ -175,9 +175,9 @@ public class ScanStoreTest {
     void readsTheCommonPagesOfVersionsOnceAndKeepsTheirSlicesApart() {
         ScanDemand demand = createDemand("child", 0, 3, 4, 5, 6, 7);
         List<ChunkDemand> demands = List.of(
-                new ChunkDemand(manifest, 0, "parent", demand),
-                new ChunkDemand(deriveManifest("dr2"), 0, "parent", demand),
-                new ChunkDemand(deriveManifest("dr3"), 0, "parent", createDemand("child", 3, 4, 5, 6, 7)));
+                new ChunkDemand(manifest, 0, "parent", demand, true),
+                new ChunkDemand(deriveManifest("dr2"), 0, "parent", demand, true),
+                new ChunkDemand(deriveManifest("dr3"), 0, "parent", createDemand("child", 3, 4, 5, 6, 7), true));
         try (ChunkStore store = new ChunkStore(root, StorageOptions.DEFAULTS.withScanMode(ScanMode.DIRECT))) {
             ScanStore scans = store.getScanStore();
             executeScan(scans.openScan(demands.subList(0, 1), SIZES), (_, _) -> {});

@@ -31,6 +31,22 @@ class SeekCostTest {
         assertThat(cost.isHigh()).isFalse();
     }
 
+    @Test
+    void ignoresSlowReadsOfADiskThatHasCompletedAFastBurst() {
+        simulateReads(8, 8_000, 180e6, 4500, 1);
+        simulateReads(8, 900_000, 180e6, 4500, 10);
+        simulateReads(8, 8_000, 180e6, 300, 60);
+        assertThat(cost.isHigh()).isFalse();
+    }
+
+    @Test
+    void comparesSmallReadsWithTheRecentBandwidthOfASharedDisk() {
+        simulateReads(8, 900_000, 180e6, 4500, 10);
+        simulateReads(8, 900_000, 50e6, 4500, 20);
+        simulateReads(8, 100_000, 50e6, 4500, 20);
+        assertThat(cost.isHigh()).isFalse();
+    }
+
     private void simulateReads(int depth, int readBytes, double bytesPerSecond, int readsPerSecond, long seconds) {
         for (int index = 1; index < depth; index++) {
             cost.beginRead();

@@ -31,7 +31,6 @@ import org.skyshard.exchange.protocol.TaskCommands;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.protocol.TaskServiceGrpc;
-import org.skyshard.exchange.protocol.YieldRequest;
 import org.skyshard.exchange.stream.TaskStreamServer;
 import org.skyshard.exchange.task.SealInterval;
 
@@ -107,11 +106,20 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
         }
     }
 
-    synchronized int yieldChunks(YieldRequest request) {
-        RoaringBitmap candidates = UnitSets.decode(request.getChunks());
+    /** Moves chunks of only the named scan, since the simulated scans share no reads. */
+    synchronized int transferChunks(String queryId, ByteString chunks, String successorId) {
+        return scans.stream()
+                .filter(scan ->
+                        !scan.cancelled && scan.request.getQuery().getId().equals(queryId))
+                .mapToInt(scan -> scan.yieldChunks(UnitSets.decode(chunks), successorId))
+                .sum();
+    }
+
+    synchronized int yieldChunks(ByteString chunks, String successorId) {
+        RoaringBitmap candidates = UnitSets.decode(chunks);
         return scans.stream()
                 .filter(scan -> !scan.cancelled)
-                .mapToInt(scan -> scan.yieldChunks(candidates, request.getSuccessorId()))
+                .mapToInt(scan -> scan.yieldChunks(candidates, successorId))
                 .max()
                 .orElse(0);
     }
@@ -230,7 +238,7 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
                 sendEvent("heartbeats", TaskEvent.newBuilder());
             }
             if (finished) {
-                sendEvent("finished_tasks", TaskEvent.newBuilder().setLast(true).setRequestsChunks(scans.size() == 1));
+                sendEvent("finished_tasks", TaskEvent.newBuilder().setLast(true));
             }
             return finished;
         }

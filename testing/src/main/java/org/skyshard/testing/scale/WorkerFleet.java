@@ -44,6 +44,7 @@ import org.skyshard.exchange.protocol.LocateIdsRequest;
 import org.skyshard.exchange.protocol.PackPartialsRequest;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PersistPartialResponse;
+import org.skyshard.exchange.protocol.TransferOffer;
 import org.skyshard.exchange.protocol.YieldRequest;
 import org.skyshard.exchange.protocol.YieldResponse;
 
@@ -236,7 +237,17 @@ final class WorkerFleet implements AutoCloseable {
             RpcErrors.sendResponse(
                     observer,
                     () -> YieldResponse.newBuilder()
-                            .setChunkCount(tasks.yieldChunks(request))
+                            .setChunkCount(tasks.yieldChunks(request.getChunks(), ""))
+                            .build());
+        }
+
+        @Override
+        public void transferChunks(TransferOffer offer, StreamObserver<YieldResponse> observer) {
+            TransferOffer.Peer peer = offer.getPeers(0);
+            RpcErrors.sendResponse(
+                    observer,
+                    () -> YieldResponse.newBuilder()
+                            .setChunkCount(tasks.transferChunks(offer.getQueryId(), peer.getChunks(), peer.getId()))
                             .build());
         }
     }

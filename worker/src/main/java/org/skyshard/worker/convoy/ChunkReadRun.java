@@ -15,6 +15,7 @@ import org.skyshard.storage.scan.ChunkDemand;
 import org.skyshard.storage.scan.ChunkScan;
 import org.skyshard.storage.scan.ChunkScan.ScanSegment;
 import org.skyshard.storage.scan.ScanDemand;
+import org.skyshard.worker.schedule.ConvoyKey;
 import org.skyshard.worker.schedule.ScanRequest;
 import org.skyshard.worker.schedule.ScheduledChunkRead;
 
@@ -31,6 +32,7 @@ final class ChunkReadRun {
     /** See {@link ChunkNumbers}. */
     private final int chunkNumber;
 
+    private final boolean isCachedConvoy;
     private final List<ScanDemand> demands = new ArrayList<>();
     private final Map<Integer, ScanSegment> segments = new ConcurrentHashMap<>();
     /** Opens the scan of a part that reads only some rows or columns of its task. */
@@ -41,6 +43,7 @@ final class ChunkReadRun {
     /** Requires the scheduler's lock. {@code sharedScansByHash} receives a manifest hash. */
     ChunkReadRun(ScheduledChunkRead chunkRead, Function<String, @Nullable SharedScan[]> sharedScansByHash) {
         chunkNumber = chunkRead.chunk;
+        isCachedConvoy = chunkRead.getKey().kind() == ConvoyKey.Kind.CACHED;
         for (ScanRequest request : chunkRead.attachedScans) {
             TaskPart part = (TaskPart) request;
             ScanTask task = part.task;
@@ -87,8 +90,11 @@ final class ChunkReadRun {
 
     private ChunkDemand describeDemand(int index) {
         ScanTask task = attachedScans.get(index).getTask();
+        int chunkId = task.numbers.getId(chunkNumber);
+        // The first replicas have equal bytes, so only they can all cache the same columns.
+        boolean fillsCache = isCachedConvoy || !task.foreignChunks.contains(chunkId);
         return new ChunkDemand(
-                task.reader.manifest(), task.numbers.getId(chunkNumber), task.reader.sliceTable(), demands.get(index));
+                task.reader.manifest(), chunkId, task.reader.sliceTable(), demands.get(index), fillsCache);
     }
 
     ScanSegment planSegment(int index) {

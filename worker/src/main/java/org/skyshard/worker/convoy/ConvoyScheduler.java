@@ -1,15 +1,14 @@
 package org.skyshard.worker.convoy;
 
-import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.MapMaker;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -19,10 +18,8 @@ import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.exchange.Backlogs;
 import org.skyshard.exchange.UnitSets;
-import org.skyshard.exchange.protocol.PrioritizeRequest;
-import org.skyshard.exchange.protocol.YieldRequest;
+import org.skyshard.exchange.protocol.TransferOffer;
 import org.skyshard.exchange.task.RunningTask;
 import org.skyshard.executor.api.Fragment;
 import org.skyshard.executor.api.SharedScan;
@@ -30,9 +27,8 @@ import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.scan.ChunkScan.ScanSegment;
 import org.skyshard.storage.scan.ScanStore;
 import org.skyshard.worker.convoy.StepDispatcher.Work;
+import org.skyshard.worker.schedule.ChunkTransfers;
 import org.skyshard.worker.schedule.ConvoyKey;
-import org.skyshard.worker.schedule.ConvoyPolicy;
-import org.skyshard.worker.schedule.ScanRequest;
 import org.skyshard.worker.schedule.ScanSchedule;
 import org.skyshard.worker.schedule.ScheduledChunkRead;
 import org.skyshard.worker.schedule.Segment;
@@ -44,8 +40,6 @@ import org.slf4j.LoggerFactory;
 public final class ConvoyScheduler implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ConvoyScheduler.class);
 
-    private static final int REMEMBERED_REQUEST_COUNT = 64;
-
     /** Only the scans of one release share expressions, since a table's name may mean other rows in another. */
     private record VersionKey(ConvoyKey convoy, String manifestHash) {}
 
@@ -56,16 +50,13 @@ public final class ConvoyScheduler implements AutoCloseable {
     private final ConvoyCounters counters;
     private final StepDispatcher dispatcher;
     private final BackgroundTask diskMonitor;
-    private final WorkerBacklog backlog = new WorkerBacklog();
-    private final TaskCompleter completer = new TaskCompleter(backlog);
+    private final TaskCompleter completer = new TaskCompleter();
+    private volatile long backlogNanos;
 
     // The dispatcher's lock guards these.
     private final ScanSchedule schedule;
     /** The tasks that may begin another chunk. */
     private final Set<ScanTask> tasks = new LinkedHashSet<>();
-
-    /** A request can arrive before its task. */
-    private final Queue<PrioritizeRequest> prioritizeRequests = EvictingQueue.create(REMEMBERED_REQUEST_COUNT);
 
     private final Map<ScheduledChunkRead, ChunkReadRun> runs = new HashMap<>();
     private final Map<VersionKey, @Nullable SharedScan[]> sharedScans = new HashMap<>();
@@ -78,7 +69,7 @@ public final class ConvoyScheduler implements AutoCloseable {
         this.settings = settings;
         this.counters = counters;
         SchedulerLock lock = new SchedulerLock();
-        schedule = new ScanSchedule(settings.limits(), ConvoyPolicy.DEFAULT, lock::getAcquisitionNanos);
+        schedule = new ScanSchedule(settings.limits(), lock::getAcquisitionNanos);
         dispatcher = new StepDispatcher(schedule, lock, settings, this::createWork);
         dispatcher.startThreads();
         diskMonitor = new BackgroundTask(
@@ -105,7 +96,7 @@ public final class ConvoyScheduler implements AutoCloseable {
                 schedule.getConvoys(),
                 expensive,
                 settings.sharing());
-        running.reportBacklog(backlog::getNanos);
+        running.reportBacklog(() -> backlogNanos);
         dispatcher.runLocked(() -> {
             tasks.add(task);
             if (draining) {
@@ -113,7 +104,7 @@ public final class ConvoyScheduler implements AutoCloseable {
                 return;
             }
             task.requestChunks();
-            prioritizeRequests.forEach(task::prioritizeIfNamed);
+            backlogNanos = schedule.getConvoys().estimateBacklogNanos();
             detachIfFullyScheduled(task);
         });
         running.setStopListener(() -> dispatcher.runLocked(() -> {
@@ -122,49 +113,75 @@ public final class ConvoyScheduler implements AutoCloseable {
         }));
     }
 
-    /** Runs a scan ahead of its convoy. */
-    public void prioritizeScan(PrioritizeRequest request) {
-        dispatcher.runLocked(() -> {
-            prioritizeRequests.add(request);
-            tasks.forEach(task -> task.prioritizeIfNamed(request));
-        });
-    }
-
-    /** Gives up, for all queries together, some of the chunks of which the successor has a replica, and returns their count. */
-    public int yieldChunks(YieldRequest request) {
+    /** Returns the pending ones of the chunks to the owners of all queries, and returns their count. */
+    public int yieldChunks(String manifestHash, RoaringBitmap chunkIds) {
         RoaringBitmap yielded = new RoaringBitmap();
         dispatcher.runLocked(() -> {
-            List<ScanTask> releaseTasks = tasks.stream()
-                    .filter(task -> task.getManifestHash().equals(request.getManifestHash()))
-                    .toList();
-            RoaringBitmap candidateIds = UnitSets.decode(request.getChunks());
-            RoaringBitmap candidates = new RoaringBitmap();
-            releaseTasks.forEach(task ->
-                    candidates.or(task.numbers.getNumbers(RoaringBitmap.and(candidateIds, task.running.getUnits()))));
-            RoaringBitmap selected = request.getForced() || releaseTasks.isEmpty()
-                    ? candidates
-                    : schedule.getConvoys()
-                            .selectYieldedChunks(
-                                    releaseTasks.getFirst().reader.manifest().getLineage(),
-                                    candidates,
-                                    request.getSuccessorBacklogNanos());
-            boolean lasting = !request.getForced()
-                    && schedule.isEarlyInPass()
-                    && Backlogs.isLasting(schedule.estimateBacklogNanos(), request.getSuccessorBacklogNanos());
-            for (ScanTask task : releaseTasks) {
-                RoaringBitmap chunks = task.numbers.getIds(task.removeChunks(selected));
-                if (!chunks.isEmpty()) {
-                    yielded.or(chunks);
-                    task.referenceCount.incrementAndGet();
-                    dispatcher.runAfterRelease(
-                            () -> completer.yieldChunks(task, chunks, request.getSuccessorId(), lasting));
-                    detachIfFullyScheduled(task);
+            for (ScanTask task : List.copyOf(tasks)) {
+                if (task.getManifestHash().equals(manifestHash)) {
+                    yielded.or(yieldChunks(task, chunkIds, "", false));
                 }
             }
             updateBacklog();
         });
         counters.yieldedChunks().add(yielded.getCardinality());
         return yielded.getCardinality();
+    }
+
+    /** Gives the offered peers those chunks of a scan that they would finish sooner, for its whole convoy. Returns their count. */
+    public int transferChunks(TransferOffer offer) {
+        RoaringBitmap yielded = new RoaringBitmap();
+        dispatcher.runLocked(() -> {
+            tasks.stream()
+                    .filter(task -> task.runsStage(offer.getQueryId(), offer.getStageId()))
+                    .flatMap(task -> task.listParts().stream())
+                    .filter(TaskPart::hasPendingChunks)
+                    .max(Comparator.comparingInt(TaskPart::getPendingChunkCount))
+                    .ifPresent(part -> yielded.or(transferChunks(part, offer)));
+            updateBacklog();
+        });
+        counters.yieldedChunks().add(yielded.getCardinality());
+        return yielded.getCardinality();
+    }
+
+    private RoaringBitmap transferChunks(TaskPart part, TransferOffer offer) {
+        ScanTask late = part.task;
+        ChunkTransfers transfers = schedule.getConvoys()
+                .planTransfers(
+                        part,
+                        late.numbers.getNumbers(late.foreignChunks),
+                        offer.getPeersList().stream()
+                                .map(peer -> new ChunkTransfers.Peer(
+                                        peer.getId(),
+                                        late.findChunkNumbers(UnitSets.decode(peer.getChunks())),
+                                        (double) peer.getNanosPerChunk(),
+                                        peer.getReservedChunkCount()))
+                                .toList(),
+                        store.columnCache.isComplete());
+        List<ScanTask> convoyTasks = tasks.stream()
+                .filter(task -> task.equals(late)
+                        || task.allRows.sharesConvoy(part)
+                                && task.getManifestHash().equals(late.getManifestHash()))
+                .toList();
+        RoaringBitmap yielded = new RoaringBitmap();
+        transfers.chunksByPeer().forEach((peerId, chunks) -> {
+            RoaringBitmap chunkIds = late.numbers.getIds(chunks);
+            for (ScanTask task : convoyTasks) {
+                yielded.or(yieldChunks(task, chunkIds, peerId, transfers.lasting() && part.equals(late.allRows)));
+            }
+        });
+        return yielded;
+    }
+
+    /** Returns the IDs of the chunks that were pending. */
+    private RoaringBitmap yieldChunks(ScanTask task, RoaringBitmap chunkIds, String successorId, boolean lasting) {
+        RoaringBitmap yielded = task.numbers.getIds(task.removeChunks(task.findChunkNumbers(chunkIds)));
+        if (!yielded.isEmpty()) {
+            task.referenceCount.incrementAndGet();
+            dispatcher.runAfterRelease(() -> completer.yieldChunks(task, yielded, successorId, lasting));
+            detachIfFullyScheduled(task);
+        }
+        return yielded;
     }
 
     /**
@@ -222,7 +239,7 @@ public final class ConvoyScheduler implements AutoCloseable {
                 .removeIf(key -> !schedule.getConvoys().hasConvoy(key.convoy())
                         || tasks.stream()
                                 .noneMatch(task -> task.getManifestHash().equals(key.manifestHash())));
-        backlog.update(schedule.estimateBacklogNanos());
+        backlogNanos = schedule.getConvoys().estimateBacklogNanos();
     }
 
     private Work createWork(Step step) {
@@ -246,9 +263,6 @@ public final class ConvoyScheduler implements AutoCloseable {
                 chunkRead,
                 hash -> sharedScans.computeIfAbsent(new VersionKey(chunkRead.getKey(), hash), this::findOrCreateScans));
         runs.put(chunkRead, run);
-        for (ScanRequest attachedScan : chunkRead.getPrioritizedLeaders()) {
-            dispatcher.runAfterRelease(((TaskPart) attachedScan).task.running::reportPrioritized);
-        }
         run.attachedScans.forEach(attachedScan -> detachIfFullyScheduled(attachedScan.getTask()));
         boolean isBlocked = schedule.repeatsSuspendedRead(chunkRead);
         return _ -> performStep(chunkRead, run, () -> schedule.finishOpen(chunkRead, new long[0]), () -> {
@@ -355,10 +369,6 @@ public final class ConvoyScheduler implements AutoCloseable {
             }
         }
         updateBacklog();
-        // An idle worker asks with a task's last event instead.
-        if (backlog.getNanos() > 0 && backlog.tryRequestChunks()) {
-            dispatcher.runAfterRelease(run.attachedScans.getLast().getTask().running::requestChunks);
-        }
     }
 
     /** The failure of a shared read may concern a file or column that only another task needs. */

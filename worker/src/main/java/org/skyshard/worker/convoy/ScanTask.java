@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
-import org.skyshard.exchange.protocol.PrioritizeRequest;
+import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.task.RunningTask;
 import org.skyshard.executor.api.Fragment;
 import org.skyshard.plan.Stage;
@@ -29,6 +29,9 @@ final class ScanTask {
     final int chunkCount;
     /** The schedule and {@link #late} know chunks by these numbers; partials and readers by their IDs. */
     final ChunkNumbers numbers;
+
+    /** The IDs of the chunks whose first replica is on another worker. */
+    final RoaringBitmap foreignChunks;
 
     final TaskPart allRows;
     /** The chunks whose shared read has failed. */
@@ -63,6 +66,7 @@ final class ScanTask {
         this.sharing = sharing;
         stage = running.getStage();
         numbers = new ChunkNumbers(lineage, reader.manifest()::getChunk, running.getUnits());
+        foreignChunks = UnitSets.decode(running.getRequest().getForeignChunks());
         chunkCount = running.getUnits().getCardinality();
         ScanDemand demand = ScanDemands.createDemand(stage);
         columns = reader.getColumnCosts(demand, running.getUnits());
@@ -88,11 +92,16 @@ final class ScanTask {
                 expensive,
                 expensive ? running.getRequest().getUser() : "",
                 shared && sharing ? 0 : UNSHARED_TIER.decrementAndGet() | Integer.MIN_VALUE,
-                false);
+                running.getRequest().getRegional() ? ConvoyKey.Kind.REGIONAL : ConvoyKey.Kind.MAIN);
     }
 
     RoaringBitmap getChunkNumbers() {
         return numbers.getNumbers(running.getUnits());
+    }
+
+    /** Returns the numbers of those of the chunks that are the task's. */
+    RoaringBitmap findChunkNumbers(RoaringBitmap chunkIds) {
+        return numbers.getNumbers(RoaringBitmap.and(chunkIds, running.getUnits()));
     }
 
     String getManifestHash() {
@@ -125,11 +134,9 @@ final class ScanTask {
         return removed;
     }
 
-    void prioritizeIfNamed(PrioritizeRequest request) {
-        if (request.getStageId() == running.getRequest().getStageId()
-                && request.getQueryId().equals(running.getRequest().getQuery().getId())) {
-            listParts().forEach(convoys::prioritizeRequest);
-        }
+    boolean runsStage(String queryId, int stageId) {
+        return running.getRequest().getStageId() == stageId
+                && running.getRequest().getQuery().getId().equals(queryId);
     }
 
     boolean needsChunkRead() {

@@ -7,12 +7,6 @@ import org.skyshard.executor.api.FragmentInstance;
 
 /** Reports the outcome of each chunk to the query's owner. Each report consumes one reference to the task. */
 final class TaskCompleter {
-    private final WorkerBacklog backlog;
-
-    TaskCompleter(WorkerBacklog backlog) {
-        this.backlog = backlog;
-    }
-
     /**
      * Returns the steps that seal a closed partial whose chunk reads have all finished: one for each fragment instance. They may run
      * at once on any threads.
@@ -62,7 +56,7 @@ final class TaskCompleter {
 
     void finishTask(ScanTask task) {
         task.closeFragments();
-        task.running.finish(backlog.tryRequestChunks());
+        task.running.finish();
     }
 
     private void releaseReference(ScanTask task) {

@@ -22,7 +22,7 @@ final class TaskPart extends ScanRequest {
     final ScanDemand demand;
 
     TaskPart(ScanTask task, Kind kind, ScanDemand demand, ConvoyKey key, List<ColumnCost> columns) {
-        super(key, columns, task.chunkCount, task.running.getRequest().getLeading(), System.nanoTime());
+        super(key, columns, System.nanoTime() - task.running.getRequest().getScanAgeNanos());
         this.task = task;
         this.kind = kind;
         this.demand = demand;

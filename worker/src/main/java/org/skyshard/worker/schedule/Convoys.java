@@ -1,21 +1,30 @@
 package org.skyshard.worker.schedule;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.worker.schedule.ConvoyKey.Kind;
 
 /** The pending chunks of all requests, grouped into convoys. A convoy exists while it has a pending chunk or a chunk read. */
 public final class Convoys {
     private static final int MAXIMUM_TIER = 2;
-    private static final double LONG_PASS_NANOS = 3e9;
+
+    /** The disk weight of a convoy of n scans is n to this power: one scan beside 80 gets a quarter of the disk. */
+    private static final double DISK_WEIGHT_EXPONENT = 0.25;
+
+    /** The scans of all other kinds than MAIN read little, so serving them first costs the others little. */
+    private static final double SHORT_CONVOY_FACTOR = 4;
 
     private final Map<ConvoyKey, Convoy> convoys = new LinkedHashMap<>();
     private final int threadCount;
     private final DiskModel disk;
     private final LongSupplier clock;
+    private int unsharedConvoyCount;
 
     Convoys(int threadCount, DiskModel disk, LongSupplier clock) {
         this.threadCount = threadCount;
@@ -29,14 +38,12 @@ public final class Convoys {
             return;
         }
         if (!request.hasPendingChunks()) {
-            if (request.key.tier() == 0 && request.isMostlyCached()) {
-                request.key = request.key.withCachedColumns(true);
+            if (request.key.tier() == 0 && request.key.kind() == Kind.MAIN && request.isMostlyCached()) {
+                request.key = request.key.withKind(Kind.CACHED);
             }
             joinConvoy(request);
         }
-        request.pendingChunks.or(chunks);
-        request.unfinishedChunkCount += chunks.getCardinality();
-        getConvoy(request).proposal = null;
+        request.addChunks(chunks);
     }
 
     /** Removes those of the chunks that are pending for the request, and returns them. */
@@ -44,7 +51,6 @@ public final class Convoys {
         RoaringBitmap removed = RoaringBitmap.and(chunks, request.pendingChunks);
         if (!removed.isEmpty()) {
             Convoy convoy = getConvoy(request);
-            convoy.proposal = null;
             request.pendingChunks.andNot(removed);
             request.unfinishedChunkCount -= removed.getCardinality();
             if (!request.hasPendingChunks()) {
@@ -55,43 +61,80 @@ public final class Convoys {
         return removed;
     }
 
-    public void prioritizeRequest(ScanRequest request) {
-        request.prioritized = true;
-        if (request.hasPendingChunks()) {
-            getConvoy(request).proposal = null;
-        }
-    }
-
     public boolean hasConvoy(ConvoyKey key) {
         return convoys.containsKey(key);
     }
 
-    /** Returns the pending candidates of a lineage that a worker with the given backlog should take over. */
-    public RoaringBitmap selectYieldedChunks(String lineage, RoaringBitmap candidates, long successorBacklogNanos) {
-        RoaringBitmap chunks = new RoaringBitmap();
+    /**
+     * Chooses the chunks that peers should take from a request with pending chunks. It changes nothing.
+     *
+     * @param foreignChunks those whose first replica is on another worker
+     * @param peersCacheReplicas false if a worker caches only the chunks that it usually scans
+     */
+    public ChunkTransfers planTransfers(
+            ScanRequest request,
+            RoaringBitmap foreignChunks,
+            List<ChunkTransfers.Peer> peers,
+            boolean peersCacheReplicas) {
+        Convoy convoy = getConvoy(request);
+        double addedNanos = peersCacheReplicas || request.key.kind() != Kind.CACHED
+                ? 0
+                : request.columns.stream()
+                        .mapToDouble(column -> disk.estimateNanos(column.getBytesPerChunk()))
+                        .sum();
+        return ChunkTransfers.planTransfers(
+                convoy, request, foreignChunks, peers, addedNanos, convoy.estimateNanosPerChunkRead(clock.getAsLong()));
+    }
+
+    /** Returns the time until all convoys end, if they keep their speeds; 0 if no chunk is pending. */
+    public long estimateBacklogNanos() {
+        double nanos = 0;
         for (Convoy convoy : convoys.values()) {
-            if (convoy.key.lineage().equals(lineage)) {
-                double backlogNanos = Math.max(
-                        convoy.estimateProcessorBacklogNanos(clock.getAsLong()), convoy.estimateDiskBacklogNanos(disk));
-                chunks.or(convoy.selectYieldedChunks(candidates, Math.round(backlogNanos), successorBacklogNanos));
-            }
+            int chunkCount =
+                    convoy.requests.isEmpty() ? 0 : convoy.requests.getLast().getPendingChunkCount();
+            nanos = Math.max(nanos, chunkCount * (1 + convoy.estimateNanosPerChunkRead(clock.getAsLong())));
         }
-        return chunks;
+        return Math.round(nanos);
     }
 
     Collection<Convoy> getAll() {
         return convoys.values();
     }
 
-    /** Returns whether a request of this convoy, or one whose columns another worker has not cached, would wait long for the disk. */
-    boolean hasLongPass(ConvoyKey key) {
-        Convoy convoy = convoys.get(key.withCachedColumns(false));
-        return convoy != null && convoy.estimateDiskBacklogNanos(disk) > LONG_PASS_NANOS;
+    /** The unshared convoys divide the weight of one convoy with as many scans. */
+    double computeDiskWeight(Convoy convoy) {
+        return convoy.key.isUnshared()
+                ? Math.pow(unsharedConvoyCount, DISK_WEIGHT_EXPONENT - 1)
+                : Math.pow(convoy.countScans(), DISK_WEIGHT_EXPONENT)
+                        * (convoy.key.kind() == Kind.MAIN ? 1 : SHORT_CONVOY_FACTOR);
     }
 
     void removeIfUnused(Convoy convoy) {
-        if (convoy.requests.isEmpty() && convoy.openChunkReadCount == 0) {
+        if (convoy.requests.isEmpty() && convoy.openChunkReads.isEmpty()) {
             convoys.remove(convoy.key);
+            unsharedConvoyCount -= convoy.key.isUnshared() ? 1 : 0;
+        }
+    }
+
+    /** Moves the narrow requests out of the main convoys that have changed. */
+    void splitOffNarrowRequests() {
+        List<Convoy> changed = new ArrayList<>();
+        for (Convoy convoy : convoys.values()) {
+            if (convoy.changed
+                    && convoy.key.tier() == 0
+                    && convoy.key.kind() == Kind.MAIN
+                    && !convoy.isCached()
+                    && convoy.canBeginChunkRead(clock.getAsLong())) {
+                changed.add(convoy);
+            }
+        }
+        for (Convoy convoy : changed) {
+            convoy.changed = false;
+            Convoy narrow = convoys.get(convoy.key.withKind(Kind.NARROW));
+            for (ScanRequest request :
+                    NarrowRequests.selectRequests(convoy, narrow == null ? List.of() : narrow.requests, disk)) {
+                moveRequest(request, convoy.key.withKind(request.isMostlyCached() ? Kind.CACHED : Kind.NARROW));
+            }
         }
     }
 
@@ -99,18 +142,23 @@ public final class Convoys {
     boolean splitOffOutlier(Convoy convoy) {
         ScanRequest outlier = convoy.findOutlier(clock.getAsLong());
         if (outlier != null && convoy.key.tier() < MAXIMUM_TIER) {
-            convoy.requests.remove(outlier);
-            convoy.proposal = null;
-            outlier.key = convoy.key.withTier(convoy.key.tier() + 1);
-            joinConvoy(outlier);
-            getConvoy(outlier).proposal = null;
+            moveRequest(outlier, convoy.key.withTier(convoy.key.tier() + 1));
             return true;
         }
         return false;
     }
 
+    private void moveRequest(ScanRequest request, ConvoyKey key) {
+        Convoy convoy = getConvoy(request);
+        convoy.requests.remove(request);
+        removeIfUnused(convoy);
+        request.key = key;
+        joinConvoy(request);
+    }
+
     private void joinConvoy(ScanRequest request) {
         long nanos = clock.getAsLong();
+        unsharedConvoyCount += request.key.isUnshared() && !hasConvoy(request.key) ? 1 : 0;
         convoys.computeIfAbsent(request.key, key -> new Convoy(key, threadCount, nanos))
                 .addRequest(request, nanos);
     }

@@ -5,7 +5,7 @@ import org.skyshard.storage.scan.ColumnCost;
 /** Predicts the time of reads from the throughput that recent reads had while any was running. */
 final class DiskModel {
     /** The fixed cost of a read, as a number of bytes. */
-    private static final double READ_OVERHEAD_BYTES = 8 << 10;
+    static final double READ_OVERHEAD_BYTES = 8 << 10;
 
     private static final double AVERAGED_NANOS = 10e9;
 

@@ -10,11 +10,18 @@ final class ReadAhead {
     private final ScheduleLimits limits;
     private final List<ScheduledChunkRead> chunkReads;
     private final SuspendedChunkReads suspended;
+    private final DiskQueue queue;
     private long bufferBytes;
+    private long usedReserveBytes;
     private long expensiveBufferBytes;
 
     /** @param chunkReads a live view of the open chunk reads */
-    ReadAhead(ScheduleLimits limits, List<ScheduledChunkRead> chunkReads, SuspendedChunkReads suspended) {
+    ReadAhead(
+            ScheduleLimits limits,
+            List<ScheduledChunkRead> chunkReads,
+            SuspendedChunkReads suspended,
+            DiskQueue queue) {
+        this.queue = queue;
         this.suspended = suspended;
         this.limits = limits;
         this.chunkReads = chunkReads;
@@ -27,6 +34,7 @@ final class ReadAhead {
     void setBufferBytes(Segment segment, long byteCount) {
         bufferBytes += byteCount - segment.bufferBytes;
         expensiveBufferBytes += segment.chunkRead.getKey().expensive() ? byteCount - segment.bufferBytes : 0;
+        usedReserveBytes += segment.usesReserve ? byteCount - segment.bufferBytes : 0;
         segment.bufferBytes = byteCount;
     }
 
@@ -36,14 +44,24 @@ final class ReadAhead {
      * threads, and each user of expensive scans, may always have one segment beside those of suspended chunk reads.
      */
     boolean hasBuffers(ScheduledChunkRead chunkRead) {
-        long segmentBytes = chunkRead.segmentBytes[chunkRead.startedSegmentCount];
-        long reservedBytes = limits.bufferBytes() / 8;
+        long segmentBytes = chunkRead.getNextSegmentBytes();
+        long reservedBytes = getReserveBytes();
         boolean fits =
                 bufferBytes + segmentBytes <= limits.bufferBytes() - (segmentBytes > reservedBytes ? reservedBytes : 0);
         return chunkRead.getKey().expensive()
                 ? !holdsExpensiveSegment(chunkRead.getKey().user())
                         || fits && expensiveBufferBytes + segmentBytes <= 2 * reservedBytes
                 : fits || bufferBytes - expensiveBufferBytes == suspended.sumBufferBytes(key -> !key.expensive());
+    }
+
+    /** Returns whether the chunk read's next segment fits the reserve, and that of {@code waiting} will fit beside a full reserve. */
+    boolean mayOvertake(ScheduledChunkRead chunkRead, ScheduledChunkRead waiting) {
+        return usedReserveBytes + chunkRead.getNextSegmentBytes() <= getReserveBytes()
+                && waiting.getNextSegmentBytes() + 2 * getReserveBytes() <= limits.bufferBytes();
+    }
+
+    private long getReserveBytes() {
+        return limits.bufferBytes() / 8;
     }
 
     private boolean holdsExpensiveSegment(String user) {
@@ -55,24 +73,25 @@ final class ReadAhead {
     }
 
     /**
-     * Returns true if few reads precede new ones of this priority. A longer queue would delay newly attached requests, since a
-     * chunk read's attached scans are fixed when it opens. Reads that more urgent chunk reads have yet to plan do not count: the disk would
-     * be idle until they are. Nor do reads of the other size, since {@link ReadOrder} runs both together.
+     * Returns true if the convoy has few queued reads. A longer queue would delay newly attached requests, since a chunk read's attached
+     * scans are fixed when it opens. Other convoys' reads do not count, so that each always has reads for its share of the disk.
+     * Unshared convoys can be hundreds, so one of those also counts the reads of the others that precede it.
      *
      * @param planned the chunk read whose next segment has the reads, or null for the convoy's next chunk read
      */
-    boolean needsReads(Convoy convoy, @Nullable ScheduledChunkRead planned, double priority) {
+    boolean needsReads(Convoy convoy, @Nullable ScheduledChunkRead planned) {
         if (planned != null && planned.queuedReadCount >= QUEUED_READS_PER_CHUNK_READ) {
             return false;
         }
-        boolean smallReads = planned == null ? convoy.smallReads : planned.smallReads;
         long readCount = 0;
         for (ScheduledChunkRead chunkRead : chunkReads) {
-            if (!Priorities.preempts(priority, chunkRead.priority) && chunkRead.smallReads == smallReads) {
-                long unplannedCount = Priorities.preempts(chunkRead.priority, priority)
-                        ? 0
-                        : estimateUnplannedReads(chunkRead, planned == null);
-                readCount += Math.min(QUEUED_READS_PER_CHUNK_READ, chunkRead.queuedReadCount + unplannedCount);
+            if (chunkRead.convoy.equals(convoy)
+                    || convoy.key.isUnshared()
+                            && chunkRead.getKey().isUnshared()
+                            && queue.getLeadBytes(chunkRead.convoy) <= queue.getLeadBytes(convoy)) {
+                readCount += Math.min(
+                        QUEUED_READS_PER_CHUNK_READ,
+                        chunkRead.queuedReadCount + estimateUnplannedReads(chunkRead, planned == null));
             }
         }
         return readCount < 2L * limits.getReadCount();

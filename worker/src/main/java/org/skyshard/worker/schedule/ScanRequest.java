@@ -1,5 +1,7 @@
 package org.skyshard.worker.schedule;
 
+import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
+import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.storage.scan.ColumnCost;
@@ -9,34 +11,25 @@ public class ScanRequest {
     private static final double MAXIMUM_CACHED_MISS_RATE = 0.15;
 
     final List<ColumnCost> columns;
-    final int totalChunkCount;
-    final boolean leading;
     final long startNanos;
     final RoaringBitmap pendingChunks = new RoaringBitmap();
     final TaskCost cost = new TaskCost();
 
     ConvoyKey key;
+    /** When it last joined a convoy. */
+    long arrivalNanos;
     /** The pending chunks and those of open chunk reads. */
     int unfinishedChunkCount;
-    /** The chunk reads that it shared with all other requests for the chunk. */
-    int completeChunkReadCount;
-    /** The complete chunk reads of its convoy that it did not need. */
-    int unneededChunkReadCount;
 
-    /** Whether the scan runs ahead of its convoy on all workers. */
-    boolean prioritized;
+    /** The chunk numbers with reversed bits, including some that are no longer pending. */
+    private final IntPriorityQueue visitOrder = new IntHeapPriorityQueue();
 
     private volatile boolean cancelled;
 
-    /**
-     * @param totalChunkCount the chunks of the whole scan on this worker
-     * @param leading whether this worker decides for all workers if the scan runs ahead of its convoy
-     */
-    public ScanRequest(ConvoyKey key, List<ColumnCost> columns, int totalChunkCount, boolean leading, long startNanos) {
+    /** @param startNanos when the scan began, which precedes a request for transferred or repeated chunks */
+    public ScanRequest(ConvoyKey key, List<ColumnCost> columns, long startNanos) {
         this.key = key;
         this.columns = columns;
-        this.totalChunkCount = totalChunkCount;
-        this.leading = leading;
         this.startNanos = startNanos;
     }
 
@@ -44,8 +37,17 @@ public class ScanRequest {
         return !pendingChunks.isEmpty();
     }
 
+    public final int getPendingChunkCount() {
+        return pendingChunks.getCardinality();
+    }
+
     public final boolean hasUnfinishedChunks() {
         return unfinishedChunkCount > 0;
+    }
+
+    /** Returns whether both requests have pending chunks in one convoy. */
+    public final boolean sharesConvoy(ScanRequest other) {
+        return hasPendingChunks() && other.hasPendingChunks() && key.equals(other.key);
     }
 
     /** Thread-safe. */
@@ -53,10 +55,21 @@ public class ScanRequest {
         return cancelled;
     }
 
-    /** Returns the first pending chunk from {@code firstChunk} on, in circular order. */
-    final int findNextChunk(int firstChunk) {
-        long chunk = pendingChunks.nextValue(firstChunk);
-        return chunk < 0 ? pendingChunks.first() : (int) chunk;
+    final void addChunks(RoaringBitmap chunks) {
+        pendingChunks.or(chunks);
+        unfinishedChunkCount += chunks.getCardinality();
+        chunks.forEach((int chunk) -> visitOrder.enqueue(Integer.reverse(chunk)));
+    }
+
+    /**
+     * Returns the pending chunk that is first by its reversed bits. Chunk numbers ascend along the HEALPix curve, so the chunks that all
+     * workers have visited at any time are spread evenly over the sky. There must be a pending chunk.
+     */
+    final int findNextChunk() {
+        while (!pendingChunks.contains(Integer.reverse(visitOrder.firstInt()))) {
+            visitOrder.dequeueInt();
+        }
+        return Integer.reverse(visitOrder.firstInt());
     }
 
     final boolean isMostlyCached() {

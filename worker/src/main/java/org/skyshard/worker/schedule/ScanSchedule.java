@@ -5,10 +5,11 @@ import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.TimeUnit;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -17,17 +18,13 @@ import org.jspecify.annotations.Nullable;
  * The state machine of a worker's scans. A chunk read passes through the {@link Step}s Open, then for each of its segments Plan,
  * Read, Execute and Release, and at last Close. An aborted chunk read starts only Release and Close steps.
  *
- * <p>The disk serves chunk reads by the priority that {@link ConvoyPolicy} gives them, one read at a time, so an urgent chunk read
- * overtakes one in the middle of its chunk. Convoys share the scan threads in proportion to their attached scans. Not thread-safe.
+ * <p>Convoys share the disk and the scan threads by weight, and each serves its own chunk reads in order. Not thread-safe.
  */
 public final class ScanSchedule {
-    private static final long AGING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
     /** The next segment of {@code chunkRead}, or else the next chunk read of {@code convoy}. */
-    private record Candidate(Convoy convoy, @Nullable ScheduledChunkRead chunkRead, double priority) {}
+    private record Candidate(Convoy convoy, @Nullable ScheduledChunkRead chunkRead) {}
 
     private final ScheduleLimits limits;
-    private final ConvoyPolicy policy;
     private final LongSupplier clock;
     private final DiskModel disk = new DiskModel();
     private final Convoys convoys;
@@ -36,22 +33,19 @@ public final class ScanSchedule {
 
     private final SuspendedChunkReads suspended = new SuspendedChunkReads();
     private final ReadAhead readAhead;
-    private final ReadOrder readOrder = new ReadOrder();
+    private final DiskQueue queue;
     private final Queue<Step> cleanupSteps = new ArrayDeque<>();
     private int preparingStepCount;
     /** The virtual time of each set of scan threads. */
     private final double[] virtualNanos = new double[2];
 
-    private long agingNanos;
-
     /** @param clock returns monotonic nanoseconds */
-    public ScanSchedule(ScheduleLimits limits, ConvoyPolicy policy, LongSupplier clock) {
+    public ScanSchedule(ScheduleLimits limits, LongSupplier clock) {
         this.limits = limits;
-        this.policy = policy;
         this.clock = clock;
         convoys = new Convoys(limits.threadCount(), disk, clock);
-        readAhead = new ReadAhead(limits, chunkReads, suspended);
-        agingNanos = clock.getAsLong();
+        queue = new DiskQueue(limits, disk, convoys);
+        readAhead = new ReadAhead(limits, chunkReads, suspended, queue);
     }
 
     public Convoys getConvoys() {
@@ -124,38 +118,10 @@ public final class ScanSchedule {
         return shortestNanos;
     }
 
-    /** Returns the time that the remaining work takes on the disk or on the scan threads, whichever is longer. */
-    public long estimateBacklogNanos() {
-        double processorNanos = 0;
-        double diskNanos = 0;
-        for (Convoy convoy : convoys.getAll()) {
-            processorNanos = Math.max(processorNanos, convoy.estimateProcessorBacklogNanos(clock.getAsLong()));
-            diskNanos += convoy.estimateDiskBacklogNanos(disk);
-        }
-        for (ScheduledChunkRead chunkRead : chunkReads) {
-            diskNanos += chunkRead.convoy.isCached() ? 0 : chunkRead.proposal.nanos() / 2;
-        }
-        return Math.round(Math.max(processorNanos, diskNanos));
-    }
-
-    /** Returns false once the oldest request has run for longer than the backlog. Backlogs differ most by chance near their end. */
-    public boolean isEarlyInPass() {
-        long earliestStartNanos = clock.getAsLong() - estimateBacklogNanos();
-        return convoys.getAll().stream()
-                .flatMap(convoy -> convoy.requests.stream())
-                .allMatch(request -> request.startNanos - earliestStartNanos >= 0);
-    }
-
     /** Returns the next step that may wait for the disk. The caller runs all such steps at once. */
     public @Nullable Step pollDiskStep() {
         long nanos = clock.getAsLong();
-        if (nanos - agingNanos > AGING_INTERVAL_NANOS) {
-            agingNanos = nanos;
-            chunkReads.forEach(
-                    chunkRead -> chunkRead.priority = policy.computePriority(chunkRead.proposal, disk, nanos));
-            chunkReads.forEach(this::raiseEarlierPriorities);
-            convoys.getAll().forEach(convoy -> convoy.proposal = null);
-        }
+        convoys.splitOffNarrowRequests();
         Step read = disk.getRunningReadCount() < limits.getReadCount() ? pollRead(nanos) : null;
         return read != null || preparingStepCount >= limits.getReadCount() ? read : pollPreparation(nanos);
     }
@@ -179,10 +145,10 @@ public final class ScanSchedule {
         if (convoy == null) {
             return null;
         }
-        Segment segment = Priorities.selectFirst(convoy.readySegments, _ -> true, ready -> ready.chunkRead.priority);
+        Segment segment = convoy.readySegments.isEmpty() ? null : convoy.readySegments.getFirst();
         if (segment == null) {
             ScheduledChunkRead chunkRead = findPlannableChunkRead(convoy);
-            return chunkRead == null ? beginChunkRead(convoy) : beginSegment(chunkRead);
+            return chunkRead == null ? beginChunkRead(convoy) : beginSegment(chunkRead, false);
         }
         int setIndex = convoy.key.getThreadSetIndex();
         virtualNanos[setIndex] = Math.max(virtualNanos[setIndex], convoy.virtualNanos);
@@ -231,10 +197,8 @@ public final class ScanSchedule {
     }
 
     public void finishExecute(Segment segment, long executionNanos) {
-        ScheduledChunkRead chunkRead = segment.chunkRead;
-        chunkRead.executionNanos += executionNanos;
-        // Each query has an equal share of the processors, and a convoy has the shares of its attached scans.
-        chunkRead.convoy.virtualNanos += (double) executionNanos / chunkRead.attachedScans.size();
+        Convoy convoy = segment.chunkRead.convoy;
+        convoy.virtualNanos += executionNanos / convoy.computeProcessorWeight();
         finishStep(segment);
     }
 
@@ -253,7 +217,7 @@ public final class ScanSchedule {
     }
 
     private @Nullable Step pollRead(long nanos) {
-        ScheduledChunkRead chunkRead = readOrder.selectChunkRead(chunkReads);
+        ScheduledChunkRead chunkRead = queue.pollChunkRead(chunkReads);
         if (chunkRead == null) {
             return null;
         }
@@ -270,42 +234,40 @@ public final class ScanSchedule {
     }
 
     private @Nullable Step pollPreparation(long nanos) {
-        List<Candidate> candidates = listCandidates(nanos);
-        boolean buffersAwaited = false;
-        while (true) {
-            Candidate candidate = Priorities.selectFirst(candidates, _ -> true, Candidate::priority);
-            if (candidate == null) {
-                return null;
-            }
+        ScheduledChunkRead waiting = null;
+        Set<Convoy> blockedConvoys = new HashSet<>();
+        for (Candidate candidate : listCandidates(nanos)) {
             ScheduledChunkRead chunkRead = candidate.chunkRead;
-            if (readAhead.needsReads(candidate.convoy, chunkRead, candidate.priority)) {
-                if (chunkRead == null) {
-                    return beginChunkRead(candidate.convoy);
-                }
-                if (!buffersAwaited && readAhead.hasBuffers(chunkRead)) {
-                    return beginSegment(chunkRead);
-                }
-                // Smaller segments of lower priority would otherwise take all buffers that become free.
-                buffersAwaited |= !chunkRead.getKey().expensive();
-                candidates.removeIf(other -> other.convoy.equals(candidate.convoy));
+            if (blockedConvoys.contains(candidate.convoy) || !readAhead.needsReads(candidate.convoy, chunkRead)) {
+                continue;
             }
-            candidates.remove(candidate);
+            if (chunkRead == null) {
+                return beginChunkRead(candidate.convoy);
+            }
+            if (readAhead.hasBuffers(chunkRead) && (waiting == null || readAhead.mayOvertake(chunkRead, waiting))) {
+                return beginSegment(chunkRead, waiting != null);
+            }
+            // Smaller segments would otherwise take all buffers that become free.
+            waiting = waiting == null && !chunkRead.getKey().expensive() ? chunkRead : waiting;
+            blockedConvoys.add(candidate.convoy);
         }
+        return null;
     }
 
+    /** Returns them in the order in which their convoys get the disk. */
     private List<Candidate> listCandidates(long nanos) {
         List<Candidate> candidates = new ArrayList<>();
         for (ScheduledChunkRead chunkRead : chunkReads) {
             if (chunkRead.canPlanSegment() && !chunkRead.convoy.isCached() && chunkRead.convoy.needsSegments()) {
-                candidates.add(new Candidate(chunkRead.convoy, chunkRead, chunkRead.priority));
+                candidates.add(new Candidate(chunkRead.convoy, chunkRead));
             }
         }
         for (Convoy convoy : convoys.getAll()) {
             if (!convoy.isCached() && convoy.canBeginChunkRead(nanos) && convoy.needsSegments()) {
-                updateProposal(convoy);
-                candidates.add(new Candidate(convoy, null, convoy.proposalPriority));
+                candidates.add(new Candidate(convoy, null));
             }
         }
+        candidates.sort(Comparator.comparingDouble(candidate -> queue.getLeadBytes(candidate.convoy)));
         return candidates;
     }
 
@@ -327,56 +289,25 @@ public final class ScanSchedule {
     }
 
     private @Nullable ScheduledChunkRead findPlannableChunkRead(Convoy convoy) {
-        return Priorities.selectFirst(
-                chunkReads,
-                chunkRead -> chunkRead.convoy.equals(convoy) && chunkRead.canPlanSegment(),
-                chunkRead -> chunkRead.priority);
-    }
-
-    private void updateProposal(Convoy convoy) {
-        if (convoy.proposal == null) {
-            convoy.proposal = policy.proposeChunkRead(convoy, disk, clock.getAsLong());
-            convoy.proposalPriority = policy.computePriority(convoy.proposal, disk, clock.getAsLong());
+        for (ScheduledChunkRead chunkRead : convoy.openChunkReads) {
+            if (!chunkRead.suspended && chunkRead.canPlanSegment()) {
+                return chunkRead;
+            }
         }
+        return null;
     }
 
     private Step beginChunkRead(Convoy convoy) {
-        updateProposal(convoy);
-        ScheduledChunkRead chunkRead =
-                new ScheduledChunkRead(convoy, Objects.requireNonNull(convoy.proposal), convoy.proposalPriority);
-        List<ScanRequest> leaders = (convoy.key.cachedColumns() ? chunkRead.attachedScans : chunkRead.proposal.group())
-                .stream()
-                        .filter(attachedScan -> attachedScan.leading && !attachedScan.prioritized)
-                        .toList();
-        if (!leaders.isEmpty() && convoys.hasLongPass(convoy.key)) {
-            leaders.forEach(convoys::prioritizeRequest);
-            chunkRead.prioritizedLeaders = leaders;
-        }
-        convoy.beginChunkRead(chunkRead);
+        ScheduledChunkRead chunkRead = convoy.beginChunkRead(disk, clock.getAsLong());
         chunkReads.add(chunkRead);
-        raiseEarlierPriorities(chunkRead);
         preparingStepCount++;
         chunkRead.diskStepNanos = clock.getAsLong();
         return new Step.Open(chunkRead);
     }
 
-    /**
-     * A chunk read that opened just before many requests arrived has few attached scans, and so a low priority. The later chunk reads of the same pass would
-     * preempt it for as long as requests keep arriving.
-     */
-    private void raiseEarlierPriorities(ScheduledChunkRead chunkRead) {
-        for (ScheduledChunkRead earlier : chunkReads.subList(0, chunkReads.indexOf(chunkRead))) {
-            if (earlier.convoy.equals(chunkRead.convoy)
-                    && earlier.proposal.group().isEmpty()
-                    && chunkRead.proposal.group().isEmpty()
-                    && earlier.attachedScans.size() < chunkRead.attachedScans.size()) {
-                earlier.priority = Math.max(earlier.priority, chunkRead.priority);
-            }
-        }
-    }
-
-    private Step beginSegment(ScheduledChunkRead chunkRead) {
+    private Step beginSegment(ScheduledChunkRead chunkRead, boolean usesReserve) {
         Segment segment = new Segment(chunkRead, chunkRead.startedSegmentCount++);
+        segment.usesReserve = usesReserve;
         readAhead.setBufferBytes(segment, chunkRead.segmentBytes[segment.index]);
         segment.runningStepCount++;
         chunkRead.planning = true;

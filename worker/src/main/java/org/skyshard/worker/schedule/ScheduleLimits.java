@@ -18,7 +18,11 @@ public record ScheduleLimits(int threadCount, int diskCount, long bufferBytes) {
 
     /** Returns the reads that may run at once. As many Open and Plan steps may run beside them. */
     public int getReadCount() {
-        // Chunk reads are chosen regardless of their disks, so some share one.
-        return READS_PER_CHUNK_READ * (2 * diskCount - 1);
+        return READS_PER_CHUNK_READ * getParallelChunkReadCount();
+    }
+
+    /** Chunk reads are chosen regardless of their disks, so some share one. */
+    int getParallelChunkReadCount() {
+        return 2 * diskCount - 1;
     }
 }

@@ -11,15 +11,15 @@ public final class ScheduledChunkRead {
     public final List<ScanRequest> attachedScans;
 
     final Convoy convoy;
-    final ConvoyPolicy.Proposal proposal;
+    /** The disk's time for its columns in an average chunk. */
+    final double diskNanos;
+
     final int estimatedReadsPerSegment;
     /** Segments become ready in order, because one may use bytes that its predecessor read. */
     final Queue<Segment> loadingSegments = new ArrayDeque<>();
     /** The segments that have a slice or read left to finish. */
     final List<Segment> unfinishedSegments = new ArrayList<>();
 
-    List<ScanRequest> prioritizedLeaders = List.of();
-    double priority;
     boolean opened;
     boolean planning;
     boolean aborted;
@@ -39,25 +39,17 @@ public final class ScheduledChunkRead {
 
     boolean smallReads;
 
-    long executionNanos;
-
-    ScheduledChunkRead(Convoy convoy, ConvoyPolicy.Proposal proposal, double priority) {
+    ScheduledChunkRead(Convoy convoy, int chunk, List<ScanRequest> attachedScans, ColumnUnion columns) {
         this.convoy = convoy;
+        this.chunk = chunk;
+        this.attachedScans = attachedScans;
         smallReads = convoy.smallReads;
-        chunk = proposal.chunk();
-        attachedScans = proposal.attachedScans();
-        this.proposal = proposal;
-        estimatedReadsPerSegment = Math.max(2, proposal.columnCount());
-        this.priority = priority;
+        diskNanos = columns.getDiskNanos();
+        estimatedReadsPerSegment = Math.max(2, columns.getColumnCount());
     }
 
     public ConvoyKey getKey() {
         return convoy.key;
-    }
-
-    /** Returns the leading attached scans that run ahead of the pass from this chunk read on. The other workers must follow. */
-    public List<ScanRequest> getPrioritizedLeaders() {
-        return prioritizedLeaders;
     }
 
     public boolean isSuspended() {
@@ -77,10 +69,14 @@ public final class ScheduledChunkRead {
         queuedReadCount += readCount;
         if (readCount > 0) {
             bytesPerRead = readBytes / readCount;
-            smallReads = bytesPerRead > 0 && bytesPerRead < ReadOrder.BALANCED_READ_BYTES;
+            smallReads = bytesPerRead > 0 && bytesPerRead < DiskQueue.BALANCED_READ_BYTES;
             convoy.smallReads = smallReads;
         }
         convoy.recordSegment(readCount > 0);
+    }
+
+    long getNextSegmentBytes() {
+        return segmentBytes[startedSegmentCount];
     }
 
     boolean canPlanSegment() {

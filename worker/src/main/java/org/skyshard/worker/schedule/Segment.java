@@ -12,6 +12,8 @@ public final class Segment {
     int startedSliceCount;
     int runningStepCount;
     boolean planned;
+    /** Whether its buffers count against the part that is reserved for small segments. */
+    boolean usesReserve;
 
     Segment(ScheduledChunkRead chunkRead, int index) {
         this.chunkRead = chunkRead;

@@ -17,7 +17,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.worker.schedule.ConvoyKey;
-import org.skyshard.worker.schedule.ConvoyPolicy;
 import org.skyshard.worker.schedule.ScanRequest;
 import org.skyshard.worker.schedule.ScanSchedule;
 import org.skyshard.worker.schedule.ScheduleLimits;
@@ -30,7 +29,7 @@ class StepDispatcherTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
     private final SchedulerLock lock = new SchedulerLock();
-    private final ScanSchedule schedule = new ScanSchedule(LIMITS, ConvoyPolicy.DEFAULT, lock::getAcquisitionNanos);
+    private final ScanSchedule schedule = new ScanSchedule(LIMITS, lock::getAcquisitionNanos);
     private final Multiset<String> startedSlices = ConcurrentHashMultiset.create();
     private final CountDownLatch endOfLongSlices = new CountDownLatch(1);
 
@@ -53,7 +52,7 @@ class StepDispatcherTest {
     @ParameterizedTest
     @CsvSource({"false, false", "true, false", "true, true"})
     void replacesTheThreadsThatAreBlockedInHungFiles(boolean isCached, boolean isExpensive) {
-        ConvoyKey key = new ConvoyKey("", "object", false, false, isExpensive, "bob", 0, false);
+        ConvoyKey key = new ConvoyKey("", "object", false, false, isExpensive, "bob", 0, ConvoyKey.Kind.MAIN);
         int hungChunkCount = 3 * LIMITS.getReadCount();
         CountDownLatch endOfHang = new CountDownLatch(1);
         Set<Integer> closedChunks = ConcurrentHashMap.newKeySet();
@@ -90,12 +89,13 @@ class StepDispatcherTest {
     }
 
     private void addScan(String user) {
-        addScan(new ConvoyKey("", "object", false, false, true, user, 0, false), RoaringBitmap.bitmapOf(0));
+        addScan(
+                new ConvoyKey("", "object", false, false, true, user, 0, ConvoyKey.Kind.MAIN),
+                RoaringBitmap.bitmapOf(0));
     }
 
     private void addScan(ConvoyKey key, RoaringBitmap chunks) {
-        schedule.getConvoys()
-                .addChunks(new ScanRequest(key, List.of(), chunks.getCardinality(), false, System.nanoTime()), chunks);
+        schedule.getConvoys().addChunks(new ScanRequest(key, List.of(), System.nanoTime()), chunks);
     }
 
     private StepDispatcher.Work createWork(Step step) {

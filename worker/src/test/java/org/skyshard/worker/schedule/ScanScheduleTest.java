@@ -30,10 +30,8 @@ class ScanScheduleTest {
             Simulation run = new Simulation(seed);
             Random random = run.random;
             int chunkCount = 1 + random.nextInt(12);
-            SimulatedWorker worker = new SimulatedWorker(
-                    run,
-                    ConvoyPolicy.DEFAULT,
-                    random.doubles(chunkCount, 0.01, 8).toArray());
+            SimulatedWorker worker =
+                    new SimulatedWorker(run, random.doubles(chunkCount, 0.01, 8).toArray());
             worker.failureProbability = random.nextInt(3) * 0.001;
             double cachedShare = random.nextInt(3) / 2.0;
             List<Column> columns = IntStream.range(0, 60)
@@ -149,7 +147,7 @@ class ScanScheduleTest {
         simulation.runAfter(
                 5e9,
                 () -> narrow.add(worker.addRequest(
-                        KEY,
+                        4 * narrowChunkCount <= chunkCount ? KEY.withKind(ConvoyKey.Kind.REGIONAL) : KEY,
                         columns.subList(0, 2),
                         RoaringBitmap.bitmapOfRange(chunkCount - narrowChunkCount, chunkCount),
                         columnBytes)));
@@ -191,10 +189,10 @@ class ScanScheduleTest {
 
     @Test
     void readsMoreChunksAtOnceThanItHasDisks() {
-        ScanSchedule schedule = new ScanSchedule(new ScheduleLimits(2, 4, 640 << 20), ConvoyPolicy.DEFAULT, () -> 0);
+        ScanSchedule schedule = new ScanSchedule(new ScheduleLimits(2, 4, 640 << 20), () -> 0);
         schedule.getConvoys()
                 .addChunks(
-                        new ScanRequest(KEY, List.copyOf(createColumns(50, 6e7)), 100, true, 0),
+                        new ScanRequest(KEY, List.copyOf(createColumns(50, 6e7)), 0),
                         RoaringBitmap.bitmapOfRange(0, 100));
         long[] segmentBytes = new long[100];
         Arrays.fill(segmentBytes, 30_000_000);
@@ -231,12 +229,9 @@ class ScanScheduleTest {
         assertThat((double) simulation.getNanos() / passNanos).isLessThan(6.5);
     }
 
-    @ParameterizedTest
-    @CsvSource({"true, false, 1", "false, false, 20", "false, true, 1"})
-    void runsAGroupAheadOfThePassOnlyIfTheLeadingWorkerDoes(
-            boolean leading, boolean prioritized, double groupColumnCount) {
+    @Test
+    void runsACachedScanAndATinyOneAheadOfThePassWithoutRepeatingItsReads() {
         SimulatedWorker worker = createWorker(simulation, 20);
-        worker.leading = leading;
         RoaringBitmap chunks = RoaringBitmap.bitmapOfRange(0, 20);
         List<Column> columns = createColumns(21, 3e6);
         Column cachedColumn = new Column("cached", 9e6, 0);
@@ -245,23 +240,65 @@ class ScanScheduleTest {
                         worker.addRequest(KEY, List.of(cachedColumn, columns.get(Math.min(index, 20))), chunks, 1e6))
                 .toList();
         Request cached = worker.addRequest(KEY, List.of(cachedColumn), chunks, 1e6);
-        List<Request> reported = new ArrayList<>();
-        requests.forEach(request -> request.prioritizeListener = () -> reported.add(request));
-        if (prioritized) {
-            worker.prioritizeRequest(requests.getLast());
-        }
+        Request tiny = worker.addRequest(KEY, List.of(new Column("tiny", 3e5, 1)), chunks, 1e6);
         simulation.runUntilIdle();
         double columnNanos = 20 * 3e6 * NANOS_PER_BYTE;
         assertThat(cached.elapsedNanos / columnNanos).isBetween(0.0, 0.2);
-        assertThat(requests.getLast().elapsedNanos / columnNanos).isBetween(groupColumnCount, groupColumnCount + 1.5);
-        assertThat(reported).isEqualTo(leading ? requests.subList(20, 26) : List.of());
+        assertThat(tiny.elapsedNanos / columnNanos).isBetween(0.1, 0.6);
+        assertThat(requests.getLast().elapsedNanos / columnNanos).isBetween(20.0, 21.5);
         assertThat(simulation.getNanos() / columnNanos).isBetween(20.5, 21.5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void givesALoneScanOfAnotherTableAQuarterOfTheDiskBesideEightyScans(boolean expensive) {
+        SimulatedWorker worker = createWorker(simulation, 20);
+        RoaringBitmap chunks = RoaringBitmap.bitmapOfRange(0, 20);
+        List<Column> columns = createColumns(40, 3e6);
+        for (int client = 0; client < 80; client++) {
+            List<Column> used = List.of(columns.get(client % 40), columns.get((client + 7) % 40));
+            simulation.runAfter(client * 0.1e9, () -> repeatRequest(worker, used, chunks, new ArrayList<>()));
+        }
+        List<Request> other = new ArrayList<>();
+        ConvoyKey otherKey = new ConvoyKey("catalog", "source", false, false, expensive, 0);
+        simulation.runAfter(20e9, () -> other.add(worker.addRequest(otherKey, createColumns(5, 3e6), chunks, 1e6)));
+        simulation.runUntilIdle();
+        assertThat(other.getFirst().elapsedNanos / (20 * 5 * 3e6 * NANOS_PER_BYTE))
+                .isBetween(3.0, 4.5);
+    }
+
+    @Test
+    void givesAShortScanAShareOfTheProcessorsBesideHundredsOfLongOnes() {
+        SimulatedWorker worker = createWorker(simulation, 200);
+        RoaringBitmap chunks = RoaringBitmap.bitmapOfRange(0, 200);
+        List<Column> columns = List.of(new Column("c", 1e6, 0));
+        for (int count = 0; count < 400; count++) {
+            worker.addRequest(KEY, columns, chunks, 1e6);
+        }
+        List<Request> parent = new ArrayList<>();
+        ConvoyKey parentKey = new ConvoyKey("", "object", false, false, false, 0);
+        simulation.runAfter(5e9, () -> parent.add(worker.addRequest(parentKey, columns, chunks, 2e6)));
+        simulation.runUntilIdle();
+        // It takes 0.2 s alone, and the others 40 s.
+        assertThat((double) parent.getFirst().elapsedNanos).isBetween(0.2e9, 6e9);
+    }
+
+    @Test
+    void visitsChunksThatAreSpreadOverTheSky() {
+        SimulatedWorker worker = createWorker(simulation, 1024);
+        Request request = worker.addRequest(KEY, createColumns(1, 10e6), RoaringBitmap.bitmapOfRange(0, 1024), 1e6);
+        simulation.runAfter(100 * 10e6 * NANOS_PER_BYTE, () -> worker.schedule.cancelRequest(request));
+        simulation.runUntilIdle();
+        assertThat(IntStream.range(0, 16)
+                        .mapToLong(part -> request.executedChunks.rangeCardinality(64L * part, 64L * part + 64))
+                        .toArray())
+                .containsOnly(6, 7);
     }
 
     @Test
     void sharesReadsAndKeepsTheDisksBusyOnTheSurveyDay() {
         SurveyDaySimulation.Result result =
-                SurveyDaySimulation.runDay(ConvoyPolicy.DEFAULT, 1, 2, new SurveyDaySimulation.Day(true, 240, false));
+                SurveyDaySimulation.runDay(1, 2, new SurveyDaySimulation.Day(true, 240, false));
         assertThat(result.diskUtilization()).isGreaterThan(0.9);
         assertThat(result.bytesPerRowAndScan()).isLessThan(1.6);
         assertThat(result.p95Slowdown()).isLessThan(40);
@@ -285,9 +322,13 @@ class ScanScheduleTest {
         run.runAfter(random.nextDouble(5e9), () -> {
             if (random.nextInt(4) == 0) {
                 worker.schedule.cancelRequest(request);
-            } else {
+            } else if (request.hasPendingChunks()) {
                 Convoys convoys = worker.schedule.getConvoys();
-                chunks.andNot(convoys.removeChunks(request, convoys.selectYieldedChunks("", chunks, 0)));
+                var peers = List.of(new ChunkTransfers.Peer("peer", chunks, random.nextDouble(1e9), 0));
+                convoys.planTransfers(request, new RoaringBitmap(), peers, true)
+                        .chunksByPeer()
+                        .values()
+                        .forEach(moved -> chunks.andNot(convoys.removeChunks(request, moved)));
             }
             worker.startSteps();
         });
@@ -311,7 +352,7 @@ class ScanScheduleTest {
     private static SimulatedWorker createWorker(Simulation simulation, int chunkCount) {
         double[] sizes = new double[chunkCount];
         Arrays.fill(sizes, 1);
-        return new SimulatedWorker(simulation, ConvoyPolicy.DEFAULT, sizes);
+        return new SimulatedWorker(simulation, sizes);
     }
 
     private static List<Column> createColumns(int count, double bytesPerChunk) {

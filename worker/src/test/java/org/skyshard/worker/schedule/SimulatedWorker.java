@@ -18,7 +18,6 @@ final class SimulatedWorker {
     private static final ScanSizes SIZES = LIMITS.getScanSizes();
     private static final double NANOS_PER_READ = 1e9 / 3000;
     private static final double BURST_NANOS = 20e6;
-    private static final double MESSAGE_NANOS = 30e6;
     private static final double READ_BYTES = 896 << 10;
 
     record Column(String name, double getBytesPerChunk, double getMissRate) implements ColumnCost {}
@@ -28,17 +27,10 @@ final class SimulatedWorker {
         final RoaringBitmap executedChunks = new RoaringBitmap();
         final RoaringBitmap failedChunks = new RoaringBitmap();
         Runnable finishListener = () -> {};
-        Runnable prioritizeListener = () -> {};
         long elapsedNanos = -1;
 
-        Request(
-                ConvoyKey key,
-                List<Column> columns,
-                int chunkCount,
-                boolean leading,
-                double processorNanosPerChunk,
-                long nanos) {
-            super(key, List.copyOf(columns), chunkCount, leading, nanos);
+        Request(ConvoyKey key, List<Column> columns, double processorNanosPerChunk, long nanos) {
+            super(key, List.copyOf(columns), nanos);
             this.processorNanosPerChunk = processorNanosPerChunk;
         }
     }
@@ -55,7 +47,6 @@ final class SimulatedWorker {
     }
 
     final ScanSchedule schedule;
-    boolean leading = true;
     double failureProbability;
     /** The reads of this chunk never return. */
     int hungChunk = -1;
@@ -76,23 +67,17 @@ final class SimulatedWorker {
     private boolean timerPending;
 
     /** @param chunkSizes each chunk's size relative to the average */
-    SimulatedWorker(Simulation simulation, ConvoyPolicy policy, double[] chunkSizes) {
+    SimulatedWorker(Simulation simulation, double[] chunkSizes) {
         this.simulation = simulation;
         this.chunkSizes = chunkSizes;
-        schedule = new ScanSchedule(LIMITS, policy, simulation::getNanos);
+        schedule = new ScanSchedule(LIMITS, simulation::getNanos);
     }
 
     Request addRequest(ConvoyKey key, List<Column> columns, RoaringBitmap chunks, double processorNanosPerChunk) {
-        Request request = new Request(
-                key, columns, chunks.getCardinality(), leading, processorNanosPerChunk, simulation.getNanos());
+        Request request = new Request(key, columns, processorNanosPerChunk, simulation.getNanos());
         schedule.getConvoys().addChunks(request, chunks);
         startSteps();
         return request;
-    }
-
-    void prioritizeRequest(Request request) {
-        schedule.getConvoys().prioritizeRequest(request);
-        startSteps();
     }
 
     void startSteps() {
@@ -117,10 +102,6 @@ final class SimulatedWorker {
     private void startStep(Step step, Runnable releaseThread) {
         switch (step) {
             case Step.Open(ScheduledChunkRead chunkRead) -> {
-                chunkRead
-                        .getPrioritizedLeaders()
-                        .forEach(attachedScan -> simulation.runAfter(
-                                MESSAGE_NANOS, () -> ((Request) attachedScan).prioritizeListener.run()));
                 long[] segmentBytes = openChunkRead(chunkRead);
                 finishAfter(chunkReads.get(chunkRead).readCount == 0 ? 5e4 : 2e6, releaseThread, () -> {
                     injectFailure(chunkRead);

@@ -2,7 +2,6 @@ package org.skyshard.worker.schedule;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +17,7 @@ import org.skyshard.worker.schedule.SimulatedWorker.Column;
 
 /**
  * The survey day: a list of scans, 80 at a time, each of which ends when all workers have finished it. The main
- * method prints the comparison of journal/scan-scheduling.md.
+ * method prints the figures of several lists.
  */
 final class SurveyDaySimulation {
     private static final int CHUNK_COUNT = 40;
@@ -81,49 +80,41 @@ final class SurveyDaySimulation {
         this.day = day;
     }
 
-    /** Each argument is a policy, as its three parameters with commas between them. */
     public static void main(String[] arguments) {
-        for (String argument : arguments) {
-            double[] values = Arrays.stream(argument.split(","))
-                    .mapToDouble(Double::parseDouble)
-                    .toArray();
-            ConvoyPolicy policy = new ConvoyPolicy(values[0], values[1], values[2]);
-            System.out.printf("%-14s", argument);
-            for (Day day : List.of(
-                    new Day(false, 160, true),
-                    new Day(false, 800, true),
-                    new Day(true, 240, true),
-                    new Day(true, 800, true))) {
-                List<Result> results = IntStream.range(0, 4)
-                        .parallel()
-                        .mapToObj(seed -> runDay(policy, seed, 4, day))
-                        .toList();
-                System.out.printf(
-                        " | %5.0f/h %4.2f B %3.0f%% p95 %3.0f max %3.0f",
-                        computeMean(results, Result::scansPerHour),
-                        computeMean(results, Result::bytesPerRowAndScan),
-                        100 * computeMean(results, Result::diskUtilization),
-                        computeMean(results, Result::p95Slowdown),
-                        computeMean(results, Result::maximumSlowdown));
-            }
-            System.out.println();
+        for (Day day : List.of(
+                new Day(false, 160, true),
+                new Day(false, 800, true),
+                new Day(true, 240, false),
+                new Day(true, 240, true),
+                new Day(true, 800, true))) {
+            List<Result> results = IntStream.range(0, 4)
+                    .parallel()
+                    .mapToObj(seed -> runDay(seed, 4, day))
+                    .toList();
+            System.out.printf(
+                    "%s: %5.0f/h %4.2f B %3.0f%% p95 %3.0f max %3.0f%n",
+                    day,
+                    computeMean(results, Result::scansPerHour),
+                    computeMean(results, Result::bytesPerRowAndScan),
+                    100 * computeMean(results, Result::diskUtilization),
+                    computeMean(results, Result::p95Slowdown),
+                    computeMean(results, Result::maximumSlowdown));
         }
     }
 
-    static Result runDay(ConvoyPolicy policy, long seed, int workerCount, Day day) {
-        return new SurveyDaySimulation(seed, day).runScans(policy, workerCount, day.scanCount);
+    static Result runDay(long seed, int workerCount, Day day) {
+        return new SurveyDaySimulation(seed, day).runScans(workerCount, day.scanCount);
     }
 
     private static <T> double computeMean(List<T> items, ToDoubleFunction<T> getValue) {
         return items.stream().mapToDouble(getValue).average().orElseThrow();
     }
 
-    private Result runScans(ConvoyPolicy policy, int workerCount, int scanCount) {
+    private Result runScans(int workerCount, int scanCount) {
         Random random = simulation.random;
         for (int index = 0; index < workerCount; index++) {
             workers.add(new SimulatedWorker(
-                    simulation, policy, random.doubles(CHUNK_COUNT, 0.4, 1.6).toArray()));
-            workers.getLast().leading = index == 0;
+                    simulation, random.doubles(CHUNK_COUNT, 0.4, 1.6).toArray()));
         }
         List<Scan> list = new ArrayList<>();
         for (int index = 0; index < scanCount; index++) {
@@ -183,12 +174,9 @@ final class SurveyDaySimulation {
         long startNanos = simulation.getNanos();
         AtomicInteger remainingCount = new AtomicInteger(workers.size());
         ConvoyKey key = new ConvoyKey("", "object", scan.readsChildren, false, false, 0);
-        List<Runnable> prioritizeActions = new ArrayList<>();
         for (SimulatedWorker worker : workers) {
             var request =
                     worker.addRequest(key, scan.columns, RoaringBitmap.bitmapOfRange(0, CHUNK_COUNT), processorNanos);
-            prioritizeActions.add(() -> worker.prioritizeRequest(request));
-            request.prioritizeListener = () -> prioritizeActions.forEach(Runnable::run);
             request.finishListener = () -> {
                 if (remainingCount.decrementAndGet() == 0) {
                     simulation.runAfter(DELIVERY_NANOS, () -> {
