@@ -107,6 +107,7 @@ final class LargeValueQueries {
             "STETSON_K(x, y)",
             "VON_NEUMANN_ETA(n, x)",
             "COUNT(DISTINCT x)",
+            "LEAST_SQUARES(n, 1, p -> p[1] * SQRT(n + p[2]), ARRAY[1, 1])",
             "LOMB_SCARGLE_PERIOD(n, n, 1, 1e4, 2e4)",
             "LOMB_SCARGLE_POWER(n, n, 1, 1e4, 2e4)");
 
