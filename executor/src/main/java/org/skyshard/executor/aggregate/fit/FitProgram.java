@@ -25,14 +25,18 @@ public final class FitProgram {
         }
     }
 
-    /** {@code kernel} is null for the functions that {@link ModelEvaluator} computes itself. */
+    /**
+     * {@code function} is null for a constant or a parameter. {@code kernel} is null for the functions that {@link
+     * ModelEvaluator} computes itself.
+     */
     record Instruction(
             FitStep step,
+            @Nullable Function function,
             Register result,
             Register[] operands,
             @Nullable Kernel kernel) {}
 
-    final List<Instruction> instructions = new ArrayList<>();
+    final Instruction[] instructions;
     final List<FitStep> initialSteps;
     final int columnCount;
     final Register value;
@@ -53,6 +57,7 @@ public final class FitProgram {
         int[] lastUses = findLastUses(steps, Ints.concat(derivativeSteps, new int[] {valueStep}));
         Register[] registers = new Register[steps.size()];
         Deque<Integer> freeIndexes = new ArrayDeque<>();
+        List<Instruction> program = new ArrayList<>();
         int count = columnCount;
         for (int index = 0; index < steps.size(); index++) {
             FitStep step = steps.get(index);
@@ -65,7 +70,12 @@ public final class FitProgram {
                 registers[index] = new Register(
                         freeIndexes.isEmpty() ? count++ : freeIndexes.pop(),
                         Arrays.stream(operands).allMatch(Register::isUniform));
-                instructions.add(new Instruction(step, registers[index], operands, findKernel(step, steps)));
+                program.add(new Instruction(
+                        step,
+                        step.hasFunction() ? step.getFunction() : null,
+                        registers[index],
+                        operands,
+                        findKernel(step, steps)));
                 for (int operand : new LinkedHashSet<>(step.getOperandsList())) {
                     if (lastUses[operand] == index && !steps.get(operand).hasArgument()) {
                         freeIndexes.push(registers[operand].index());
@@ -73,6 +83,7 @@ public final class FitProgram {
                 }
             }
         }
+        instructions = program.toArray(Instruction[]::new);
         registerCount = count;
         value = registers[valueStep];
         derivatives =

@@ -83,11 +83,16 @@ public final class LeastSquares {
             if (stepNorm == 0 || !Double.isFinite(stepNorm)) {
                 return stepNorm == 0;
             }
+            double predicted = current.predictDecrease(region.step, slope);
+            // An undamped step that promises almost nothing is not worth an evaluation.
+            if (region.damping == 0 && Math.abs(predicted) <= CHI_SQUARE_TOLERANCE / 10 * current.chiSquare) {
+                return true;
+            }
             for (int parameter = 0; parameter < parameterCount; parameter++) {
                 trial.parameters[parameter] = current.parameters[parameter] + region.step[parameter];
             }
             linearizeModel(trial, rows, cancellationCheck);
-            double predicted = current.predictDecrease(region.step, slope);
+
             boolean hasDiverged = !trial.isFinite() || trial.chiSquare >= 100 * current.chiSquare;
             double actual = hasDiverged ? -current.chiSquare : current.chiSquare - trial.chiSquare;
             double ratio = predicted > 0 ? actual / predicted : 0;
@@ -150,7 +155,7 @@ public final class LeastSquares {
     }
 
     private void addBlock(Linearization point, int rowCount, Runnable cancellationCheck) {
-        uncheckedInstructionCount += program.instructions.size() + parameterCount * parameterCount;
+        uncheckedInstructionCount += program.instructions.length + parameterCount * parameterCount;
         if (uncheckedInstructionCount >= CHECKED_INSTRUCTION_COUNT) {
             uncheckedInstructionCount = 0;
             cancellationCheck.run();

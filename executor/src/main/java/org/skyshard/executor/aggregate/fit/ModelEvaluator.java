@@ -32,8 +32,10 @@ final class ModelEvaluator {
         for (FitProgram.Instruction instruction : program.instructions) {
             FitStep step = instruction.step();
             double[] results = registers[instruction.result().index()];
-            if (step.hasFunction()) {
+            Function function = instruction.function();
+            if (function != null) {
                 applyFunction(
+                        function,
                         instruction,
                         results,
                         instruction.result().isUniform() ? BlockKernels.LANE_COUNT : blockRowCount);
@@ -47,13 +49,13 @@ final class ModelEvaluator {
         }
     }
 
-    private void applyFunction(FitProgram.Instruction instruction, double[] results, int rowCount) {
+    private void applyFunction(Function function, FitProgram.Instruction instruction, double[] results, int rowCount) {
         FitProgram.Register[] operands = instruction.operands();
         FitProgram.Register first = operands[0];
         FitProgram.Register last = operands[operands.length - 1];
         double[] left = registers[first.index()];
         double[] right = registers[last.index()];
-        Function function = instruction.step().getFunction();
+
         switch (function) {
             case ADD -> BlockKernels.addBlocks(left, first.getMask(), right, last.getMask(), results, rowCount);
             case SUBTRACT ->
