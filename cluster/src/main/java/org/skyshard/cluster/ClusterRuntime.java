@@ -351,7 +351,7 @@ public class ClusterRuntime implements AutoCloseable {
         }
     }
 
-    private void registerGauges(FileStore files) {
+    private void registerGauges(LocalFileStore files) {
         counters.registerGauge(
                 "cpu_nanos",
                 () -> ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
@@ -368,6 +368,7 @@ public class ClusterRuntime implements AutoCloseable {
                 "platform_threads", () -> ManagementFactory.getThreadMXBean().getThreadCount());
         counters.registerGauge("processor_count", Runtime.getRuntime()::availableProcessors);
         counters.registerGauge("disk_available_bytes", files::getAvailableBytes);
+        files.registerDiskGauges(counters::registerGauge);
         counters.registerGauge("disks_failed", disks::countFailedDirectories);
         IoScheduler.registerGauges(counters::registerGauge);
     }

@@ -2,6 +2,7 @@ package org.skyshard.coordinator;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.setting.NodeSettings;
@@ -34,6 +35,7 @@ import org.skyshard.exchange.task.TaskService;
 public final class CoordinatorNode implements AutoCloseable {
     private final ClusterRuntime runtime;
     private final TaskExecutor localExecutor;
+    private final AdmissionQueue admission;
     private final TaskService taskService;
     private final CoordinatorMemory memory;
     private final QueryPreparer preparer;
@@ -70,7 +72,7 @@ public final class CoordinatorNode implements AutoCloseable {
         PartialLeases leases = new PartialLeases(health);
         this.assignment = new ScanAssignment(runtime.getLocalNode(), runtime.getMembership(), runtime.getChannels());
         AttachedTables attachedTables = new AttachedTables();
-        AdmissionQueue admission = createAdmissionQueue(runtime);
+        admission = createAdmissionQueue(runtime);
         this.localExecutor = new TaskExecutor(
                 runtime.getConfiguration(),
                 memory.tasks,
@@ -173,6 +175,11 @@ public final class CoordinatorNode implements AutoCloseable {
                 new BackgroundTask("lease release", Duration.ofSeconds(3), leases::sendDeferredReleases),
                 new BackgroundTask("scan assignment", ScanAssignment.SYNCHRONIZATION_INTERVAL, assignment::synchronize),
                 new BackgroundTask("admission", Duration.ofSeconds(1), admission::admitRequests));
+    }
+
+    /** Sets each user's share of the scan slots; see {@link AdmissionQueue#setUserWeights}. */
+    public void setUserWeights(ToDoubleFunction<String> weights) {
+        admission.setUserWeights(weights);
     }
 
     /** The live coordinators divide the cluster's slots equally, which needs no communication for each scan. */

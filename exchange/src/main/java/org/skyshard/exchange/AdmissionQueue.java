@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.exchange.memory.MemoryPriority;
@@ -30,6 +31,7 @@ public final class AdmissionQueue {
     private final IntSupplier slotCount;
     private final int maximumUserSlotCount;
     private boolean keepsHeadroom;
+    private volatile ToDoubleFunction<String> userWeights = _ -> 1;
     private @Nullable SlotMemory memory;
     private final Runnable memoryListener = this::admitRequests;
     private final Map<String, UserRequests> users = new HashMap<>();
@@ -47,6 +49,13 @@ public final class AdmissionQueue {
     private static final class UserRequests {
         final Deque<Ticket> waiting = new ArrayDeque<>();
         int usedSlotCount;
+
+        /** As of the user's latest request. */
+        double userWeight = 1;
+
+        double getWeightedSlotCount() {
+            return usedSlotCount / userWeight;
+        }
     }
 
     /** A position in the queue, and then a slot. Closing gives up either. */
@@ -187,6 +196,11 @@ public final class AdmissionQueue {
         return queue;
     }
 
+    /** A free slot then goes to the user with the fewest slots relative to this weight. {@code weights} must not block. */
+    public void setUserWeights(ToDoubleFunction<String> weights) {
+        userWeights = weights;
+    }
+
     public Ticket enqueue(String user) {
         return enqueue(user, _ -> {});
     }
@@ -230,6 +244,7 @@ public final class AdmissionQueue {
     private synchronized Ticket enqueue(
             String user, int weight, boolean isResumed, Consumer<Ticket> admissionListener) {
         UserRequests requests = users.computeIfAbsent(user, _ -> new UserRequests());
+        requests.userWeight = userWeights.applyAsDouble(user);
         Ticket ticket =
                 new Ticket(user, requests, isResumed ? RESUMED_SEQUENCE : nextSequence++, weight, admissionListener);
         if (isResumed) {
@@ -323,9 +338,9 @@ public final class AdmissionQueue {
     private static boolean isBefore(UserRequests first, UserRequests second) {
         long firstSequence = first.waiting.element().sequence;
         long secondSequence = second.waiting.element().sequence;
-        return first.usedSlotCount != second.usedSlotCount
+        return first.getWeightedSlotCount() != second.getWeightedSlotCount()
                         && (firstSequence == RESUMED_SEQUENCE) == (secondSequence == RESUMED_SEQUENCE)
-                ? first.usedSlotCount < second.usedSlotCount
+                ? first.getWeightedSlotCount() < second.getWeightedSlotCount()
                 : firstSequence < secondSequence;
     }
 

@@ -2,7 +2,11 @@ package org.skyshard.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -118,5 +122,24 @@ class AdmissionQueueTest {
                 .toList();
         assertThat(admittedCounts).containsExactly(300L, 75L, 18L);
         assertThat(shared.enqueueWeighted("bob", 7).isAdmitted()).isTrue();
+    }
+
+    @Test
+    void dividesTheSlotsByTheUsersWeights() {
+        AtomicInteger slotCount = new AtomicInteger();
+        AdmissionQueue queue = new AdmissionQueue(slotCount::get, Integer.MAX_VALUE);
+        Map<String, Double> weights = Map.of("large", 3.0, "plain", 1.0, "small", 0.5);
+        queue.setUserWeights(weights::get);
+        Multiset<String> admittedUsers = HashMultiset.create();
+        for (String user : List.of("small", "plain", "large")) {
+            for (int index = 0; index < 20; index++) {
+                var _ = queue.enqueue(user, _ -> admittedUsers.add(user));
+            }
+        }
+
+        slotCount.set(18);
+        queue.admitRequests();
+
+        assertThat(List.of("large", "plain", "small")).map(admittedUsers::count).containsExactly(12, 4, 2);
     }
 }

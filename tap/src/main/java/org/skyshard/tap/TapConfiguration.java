@@ -7,7 +7,9 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,9 +20,11 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.tap.security.Account;
+import org.skyshard.tap.security.Group;
 import org.skyshard.tap.security.OidcSettings;
 import org.skyshard.tap.security.Quota;
 import org.skyshard.tap.security.TlsSettings;
+import org.skyshard.tap.security.UserDirectory;
 
 /**
  * The contents of the HTTP configuration file, which docs/security.md describes.
@@ -42,9 +46,12 @@ public record TapConfiguration(
         @Nullable Long downloadBytesPerSecond,
         @Nullable Integer idleTimeoutSeconds,
         @Nullable Quota quota,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Quota> userQuotas) {
-    public static final TapConfiguration DEFAULT =
-            new TapConfiguration(null, null, List.of(), null, false, null, null, null, null, null, null, Map.of());
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Quota> userQuotas,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL)
+        Map<String, Group> groups) {
+    public static final TapConfiguration DEFAULT = new TapConfiguration(
+            null, null, List.of(), null, false, null, null, null, null, null, null, Map.of(), Map.of());
 
     public TapConfiguration {
         if (downloadBytesPerSecond != null && downloadBytesPerSecond < 0) {
@@ -55,12 +62,24 @@ public record TapConfiguration(
     }
 
     public static TapConfiguration readFile(Path file) {
+        return parseContents(file, readBytes(file));
+    }
+
+    static byte[] readBytes(Path file) {
+        try (InputStream stream = new FileInputStream(file.toFile())) {
+            return stream.readAllBytes();
+        } catch (IOException e) {
+            throw new SkyshardException(ErrorCode.INVALID_INPUT, "cannot read " + e.getMessage(), e);
+        }
+    }
+
+    static TapConfiguration parseContents(Path file, byte[] contents) {
         try {
             return YAMLMapper.builder()
                     .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
                     .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
                     .build()
-                    .readValue(file.toFile(), TapConfiguration.class);
+                    .readValue(contents, TapConfiguration.class);
         } catch (UnrecognizedPropertyException e) {
             throw new SkyshardException(
                     ErrorCode.INVALID_INPUT,
@@ -106,9 +125,7 @@ public record TapConfiguration(
         return getIdleTimeout().dividedBy(40);
     }
 
-    public Quota getQuota(String userName) {
-        Quota defaultQuota = Objects.requireNonNullElse(quota, Quota.UNLIMITED);
-        Quota override = userQuotas.get(userName);
-        return override == null ? defaultQuota : override.withDefaults(defaultQuota);
+    UserDirectory createUserDirectory() {
+        return new UserDirectory(users, groups, Objects.requireNonNullElse(quota, Quota.UNLIMITED), userQuotas);
     }
 }

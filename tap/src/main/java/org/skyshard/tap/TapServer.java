@@ -1,6 +1,7 @@
 package org.skyshard.tap;
 
 import com.google.common.net.HostAndPort;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -63,6 +64,7 @@ public final class TapServer implements AutoCloseable {
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     private final ResultStreamer streamer;
     private final LookupWarmUp warmUp;
+    private final Authenticator authenticator;
     private final String url;
     private volatile BooleanSupplier isWarmingUp = () -> false;
 
@@ -72,8 +74,8 @@ public final class TapServer implements AutoCloseable {
                 ? TapConfiguration.DEFAULT
                 : TapConfiguration.readFile(options.configurationFile());
         try {
-            Authenticator authenticator = addResource(
-                    new Authenticator(configuration.users(), configuration.oidc(), configuration.allowAnonymous()));
+            authenticator = addResource(new Authenticator(
+                    configuration.createUserDirectory(), configuration.oidc(), configuration.allowAnonymous()));
             HttpListener.checkAddress(options.host(), configuration, authenticator.hasCredentials());
             if (configuration.downloadMemoryBytes() != null) {
                 memory.setDownloadBytes(configuration.downloadMemoryBytes());
@@ -85,7 +87,7 @@ public final class TapServer implements AutoCloseable {
                     memory.interactiveResults,
                     options.directory().resolve("downloads"),
                     configuration.getStallTimeout()));
-            Router router = createRouter(options, configuration, authenticator, backend, memory);
+            Router router = createRouter(options, configuration, backend, memory);
             additionalRoutes.forEach(routes -> routes.addRoutes(router));
             HttpListener listener = addResource(
                     new HttpListener(options, configuration.tls(), configuration.getIdleTimeout(), true, router));
@@ -123,6 +125,7 @@ public final class TapServer implements AutoCloseable {
                         new QueryRoutes(coordinator.getRunningQueryService(), coordinator.getJobService()),
                         new ProgressRoutes(coordinator.getRunningQueryService()),
                         new ReleaseRoutes(coordinator.getReleaseService(), coordinator.getLoadStatusRouter())));
+        coordinator.setUserWeights(server.authenticator::getWeight);
         if (node.settings().findValue(NodeSettings.QUERY_WARM_UP).orElse(!node.isLocal())) {
             server.startWarmUp();
         }
@@ -135,11 +138,7 @@ public final class TapServer implements AutoCloseable {
     }
 
     private Router createRouter(
-            TapOptions options,
-            TapConfiguration configuration,
-            Authenticator authenticator,
-            TapBackend backend,
-            CoordinatorMemory memory)
+            TapOptions options, TapConfiguration configuration, TapBackend backend, CoordinatorMemory memory)
             throws IOException {
         Path uploadDirectory = Files.createDirectories(options.directory().resolve("uploads"));
         // Jetty names the file of a part with this prefix.
@@ -151,6 +150,12 @@ public final class TapServer implements AutoCloseable {
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         new JvmMemoryMetrics().bindTo(registry);
         new JvmThreadMetrics().bindTo(registry);
+        if (options.configurationFile() != null) {
+            ConfigurationReloader reloader =
+                    addResource(new ConfigurationReloader(options.configurationFile(), authenticator));
+            Gauge.builder("skyshard.configuration.valid", () -> reloader.isValid() ? 1 : 0)
+                    .register(registry);
+        }
         long maxUploadBytes = configuration.getUploadByteLimit();
         DisconnectMonitor disconnectMonitor = addResource(new DisconnectMonitor());
         ProtocolContext context = new ProtocolContext(
@@ -165,7 +170,7 @@ public final class TapServer implements AutoCloseable {
                                 InetAddress.getByName(options.host()).isLoopbackAddress())),
                         backend.getJobService(),
                         memory.resultLayouts),
-                new QuotaEnforcer(configuration::getQuota, authenticator::limitRole, backend.getJobService()),
+                new QuotaEnforcer(authenticator, backend.getJobService()),
                 new QueryRecorder(
                         registry, addResource(new QueryLog(options.directory().resolve("queries.log")))));
         backend.getJobService().setByteQuotas(context.quotas()::getByteLimit, context.quotas()::getTableByteLimit);

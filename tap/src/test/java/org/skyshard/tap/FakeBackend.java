@@ -27,6 +27,7 @@ import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.coordinator.api.RedirectException;
 import org.skyshard.tap.backend.PublishedReleases;
 import org.skyshard.tap.backend.TapBackend;
+import org.skyshard.tap.security.User;
 
 /** Answers the queries in {@link #results}, {@code upload} with the last upload, and {@code block} never. */
 final class FakeBackend implements TapBackend, QueryService {
@@ -154,7 +155,7 @@ final class FakeBackend implements TapBackend, QueryService {
     }
 
     @Override
-    public PublishedReleases getReleases() {
+    public PublishedReleases getReleases(User user) {
         return new PublishedReleases(List.of(RELEASE), "dr1");
     }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -141,7 +142,7 @@ final class FakeJobService implements JobService {
         }
         setExecutionDuration(id, submission.executionDuration());
         if (submission.mode() != JobSubmission.Mode.PENDING) {
-            startJob(id, submission.role());
+            startJob(id, submission.role(), submission.groups());
         }
         return getJob(id);
     }
@@ -244,7 +245,7 @@ final class FakeJobService implements JobService {
     }
 
     @Override
-    public synchronized void startJob(String id, UserRole role) {
+    public synchronized void startJob(String id, UserRole role, Set<String> groups) {
         Job job = findPendingJob(id);
         job.phase = JobPhase.QUEUED;
         String sql = job.parameters.get("QUERY");

@@ -29,6 +29,9 @@ public final class UserCommand implements Callable<Integer> {
     @Option(names = "--operator", description = "Grant the operator role.")
     private boolean operator;
 
+    @Option(names = "--monitor", description = "Allow only the reading of metrics.")
+    private boolean monitor;
+
     @Option(names = "--password", description = "Also accept a password, which is read from standard input.")
     private boolean hasPassword;
 
@@ -39,9 +42,13 @@ public final class UserCommand implements Callable<Integer> {
                 name,
                 hasPassword ? Passwords.hashPassword(readPassword()) : null,
                 Passwords.hashToken(token),
-                operator);
+                operator,
+                monitor);
         System.out.println("  - name: \"" + account.name() + "\"");
         System.out.println("    operator: " + account.operator());
+        if (monitor) {
+            System.out.println("    monitor: true");
+        }
         System.out.println("    token_sha256: \"" + account.tokenSha256() + "\"");
         if (account.passwordBcrypt() != null) {
             System.out.println("    password_bcrypt: \"" + account.passwordBcrypt() + "\"");

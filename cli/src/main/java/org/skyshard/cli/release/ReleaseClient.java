@@ -71,6 +71,11 @@ public final class ReleaseClient implements AutoCloseable {
         var _ = sendRequest("POST", getPath(name) + "/publish", null, Object[].class);
     }
 
+    /** {@code readers} has the names of groups, or only {@code PUBLIC}. */
+    public void setReaders(String name, List<String> readers) {
+        var _ = sendRequest("POST", getPath(name) + "/readers", readers, Object[].class);
+    }
+
     /** Returns one line for each problem. */
     public List<String> verifyRelease(String name) {
         return sendRequest("POST", getPath(name) + "/verify", null, ReleaseRoutes.Verification.class)

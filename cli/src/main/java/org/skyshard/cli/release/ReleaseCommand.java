@@ -148,6 +148,24 @@ public final class ReleaseCommand {
         }
     }
 
+    @Command(name = "set", description = "Change who may read a staged or published release.")
+    void setProperties(
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(
+                            names = "--readers",
+                            required = true,
+                            split = ",",
+                            paramLabel = "GROUP",
+                            description =
+                                    "The groups that may see and query it, beside operators; PUBLIC for everyone.")
+                    List<String> readers,
+            @Mixin ConnectionOptions connection) {
+        try (ReleaseClient client = new ReleaseClient(connection.createClient())) {
+            client.setReaders(name, readers.stream().map(String::strip).toList());
+            System.out.println("The readers of " + name + " are " + String.join(",", readers) + ".");
+        }
+    }
+
     @Command(name = "verify", description = "Checksum every replica and repair the bad ones; fails if it finds any.")
     void verifyRelease(@Parameters(paramLabel = "NAME") String name, @Mixin ConnectionOptions connection) {
         List<String> problems;

@@ -32,9 +32,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -133,6 +135,21 @@ public final class LocalFileStore implements FileStore {
                 isDiskFull(failure) ? ErrorCode.RESOURCE_EXHAUSTED : ErrorCode.UNAVAILABLE,
                 "I/O error on file " + name + ": " + failure,
                 failure);
+    }
+
+    /** Registers {@code disk_N_capacity_bytes} and {@code disk_N_free_bytes}, which are 0 for a disk that has failed. */
+    public void registerDiskGauges(BiConsumer<String, LongSupplier> registry) {
+        for (int index = 0; index < directories.size(); index++) {
+            DataDirectory directory = directories.get(index);
+            registry.accept(
+                    "disk_" + index + "_capacity_bytes",
+                    () -> listHealthyDirectories().contains(directory)
+                            ? directory.getPath().toFile().getTotalSpace()
+                            : 0);
+            registry.accept(
+                    "disk_" + index + "_free_bytes",
+                    () -> listHealthyDirectories().contains(directory) ? directory.getUsableBytes() : 0);
+        }
     }
 
     @Override

@@ -202,7 +202,8 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
                         release.getBaseHash(),
                         CatalogSnapshot.getLineage(release),
                         release.getTotalBytes() - release.getInheritedBytes(),
-                        release.getParentHash()))
+                        release.getParentHash(),
+                        release.getReadersList()))
                 .sorted(Comparator.comparing(ReleaseStatus::name))
                 .toList();
     }
@@ -284,6 +285,11 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     @Override
     public void publishRelease(String name) {
         transitions.publishRelease(name);
+    }
+
+    @Override
+    public void setReaders(String name, List<String> groups) {
+        transitions.setReaders(name, groups);
     }
 
     @Override

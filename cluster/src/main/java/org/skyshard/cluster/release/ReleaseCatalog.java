@@ -109,6 +109,9 @@ public interface ReleaseCatalog {
     /** Makes a release current, or an external catalog visible. On return, no coordinator uses the previous state. Idempotent. */
     void publishRelease(String name);
 
+    /** Sets {@link ReleaseStatus#readers}, and returns once every coordinator with a valid lease applies them. */
+    void setReaders(String name, List<String> groups);
+
     /**
      * Hides a release from new queries; its files are deleted once nothing pins it, even if this coordinator crashes.
      * Dropping the current release leaves the cluster without one.

@@ -253,6 +253,7 @@ final class ReleaseStager {
                     ? null
                     : getBase(snapshot, release.getName(), release.getBaseHash());
             if (base != null) {
+                staged.addAllReaders(base.getReadersList());
                 // This time orders the versions, whatever the coordinators' clocks show.
                 ReleaseRecord newest = snapshot.listVersions(CatalogSnapshot.getLineage(base)).stream()
                         .reduce(base, (_, later) -> later);

@@ -1,6 +1,8 @@
 package org.skyshard.cluster.release;
 
 import java.time.Instant;
+import java.util.List;
+import java.util.Set;
 
 /**
  * One entry of the release catalog.
@@ -11,6 +13,7 @@ import java.time.Instant;
  * @param lineage equal for all releases that are connected by their bases
  * @param ownBytes the part of {@code totalBytes} that the load of this release wrote
  * @param parentHash the manifest hash of the release to which its value-added tables belong, or empty
+ * @param readers the groups that may read it, beside operators; empty for everyone
  */
 public record ReleaseStatus(
         String name,
@@ -26,4 +29,18 @@ public record ReleaseStatus(
         String baseHash,
         String lineage,
         long ownBytes,
-        String parentHash) {}
+        String parentHash,
+        List<String> readers) {
+    /** Returns those of {@code releases} that a member of {@code groups} may read. A value-added catalog also needs its parent's permission. */
+    public static List<ReleaseStatus> selectReadable(List<ReleaseStatus> releases, Set<String> groups) {
+        List<String> deniedHashes = releases.stream()
+                .filter(release ->
+                        !release.readers.isEmpty() && release.readers.stream().noneMatch(groups::contains))
+                .map(ReleaseStatus::manifestHash)
+                .toList();
+        return releases.stream()
+                .filter(release ->
+                        !deniedHashes.contains(release.manifestHash) && !deniedHashes.contains(release.parentHash))
+                .toList();
+    }
+}

@@ -89,6 +89,34 @@ final class ReleaseTransitions {
         LOG.info("published release {}", name);
     }
 
+    void setReaders(String name, List<String> groups) {
+        int version = store.updateCatalog(snapshot -> {
+                    ReleaseRecord release = snapshot.getByName(name);
+                    ReleaseState state = CatalogSnapshot.getState(release);
+                    if (state == ReleaseState.LOADING || state == ReleaseState.DROPPING) {
+                        throw new SkyshardException(
+                                ErrorCode.CONFLICT,
+                                "the readers of release " + name + " cannot be set, because it is " + state);
+                    }
+                    return release.getReadersList().equals(groups)
+                            ? List.of()
+                            : List.of(snapshot.createUpdate(snapshot.putRelease(release.toBuilder()
+                                    .clearReaders()
+                                    .addAllReaders(groups)
+                                    .build())));
+                })
+                .version();
+        if (!Concurrency.waitUntil(
+                () -> leases.listValidLeases().stream().allMatch(lease -> lease.getCatalogVersion() >= version),
+                SWITCH_TIMEOUT)) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE,
+                    "the readers of release " + name
+                            + " are stored, but a coordinator has not applied them; repeat the command");
+        }
+        LOG.info("set the readers of release {} to {}", name, groups);
+    }
+
     private static Optional<CatalogRecord.Builder> publishCatalog(CatalogSnapshot snapshot, ReleaseRecord catalog) {
         snapshot.findByHash(catalog.getParentHash())
                 .filter(parent -> CatalogSnapshot.getState(parent) != ReleaseState.PUBLISHED)

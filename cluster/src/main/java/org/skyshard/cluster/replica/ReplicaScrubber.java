@@ -1,6 +1,7 @@
 package org.skyshard.cluster.replica;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.RateLimiter;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -28,6 +29,9 @@ final class ReplicaScrubber implements AutoCloseable {
     /** Holds the name of the last file that was read, so that a restarted worker continues after it. */
     private static final String CURSOR_FILE_NAME = "skyshard-scrub-cursor";
 
+    /** Holds the time in milliseconds at which the cursor last wrapped around, or at which the first pass began. */
+    private static final String PASS_FILE_NAME = "skyshard-scrub-pass";
+
     private static final Duration CURSOR_INTERVAL = Duration.ofMinutes(1);
 
     private final LocalFileStore store;
@@ -35,6 +39,7 @@ final class ReplicaScrubber implements AutoCloseable {
     private final RateLimiter rate;
     private final LongAdder scrubbedBytes;
     private final BackgroundTask task;
+    private volatile long passMillis;
 
     ReplicaScrubber(
             ReleaseServices services,
@@ -45,6 +50,9 @@ final class ReplicaScrubber implements AutoCloseable {
         store = services.files();
         rate = RateLimiter.create((double) services.settings().getValue(NodeSettings.SCRUB_BYTES_PER_SECOND));
         scrubbedBytes = services.counters().getCounter("scrubbed_bytes");
+        Long storedMillis = Longs.tryParse(readState(PASS_FILE_NAME));
+        recordPass(storedMillis == null ? System.currentTimeMillis() : storedMillis);
+        services.counters().registerGauge("scrub_age_seconds", () -> (System.currentTimeMillis() - passMillis) / 1000);
         task = new BackgroundTask("replica-scrubber", services.settings().getValue(NodeSettings.SCRUB_INTERVAL), () -> {
             catalogScrub.run();
             scrubFiles(verifiedFiles.get());
@@ -54,7 +62,14 @@ final class ReplicaScrubber implements AutoCloseable {
 
     /** Reads {@code files} in the cyclic order of their names, starting after the cursor. */
     private void scrubFiles(List<FileInfo> files) {
-        String startCursor = readCursor();
+        String startCursor = readState(CURSOR_FILE_NAME);
+        String lastName = files.stream()
+                .map(FileInfo::name)
+                .max(Comparator.naturalOrder())
+                .orElse(null);
+        if (lastName == null) {
+            recordPass(System.currentTimeMillis());
+        }
         List<FileInfo> orderedFiles = files.stream()
                 .sorted(Comparator.comparing((FileInfo file) -> file.name().compareTo(startCursor) <= 0)
                         .thenComparing(FileInfo::name))
@@ -72,33 +87,41 @@ final class ReplicaScrubber implements AutoCloseable {
             }
             scrubbedBytes.add(file.sizeBytes());
             cursor = file.name();
+            if (cursor.equals(lastName)) {
+                recordPass(System.currentTimeMillis());
+            }
             if (cursorAge.elapsed().compareTo(CURSOR_INTERVAL) >= 0) {
-                writeCursor(cursor);
+                writeState(CURSOR_FILE_NAME, cursor);
                 cursorAge.reset().start();
             }
         }
-        writeCursor(cursor);
+        writeState(CURSOR_FILE_NAME, cursor);
     }
 
-    /** Any text is a valid cursor, so the file needs neither a checksum nor a sync. */
-    private String readCursor() {
+    private void recordPass(long millis) {
+        passMillis = millis;
+        writeState(PASS_FILE_NAME, Long.toString(millis));
+    }
+
+    /** Any text is a valid state, so the files need neither a checksum nor a sync. */
+    private String readState(String fileName) {
         try {
-            return Files.readString(getCursorFile(), StandardCharsets.UTF_8);
+            return Files.readString(getStateFile(fileName), StandardCharsets.UTF_8);
         } catch (IOException _) {
             return "";
         }
     }
 
-    private void writeCursor(String cursor) {
+    private void writeState(String fileName, String text) {
         try {
-            Files.writeString(getCursorFile(), cursor, StandardCharsets.UTF_8);
+            Files.writeString(getStateFile(fileName), text, StandardCharsets.UTF_8);
         } catch (IOException failure) {
-            LOG.debug("cannot store the scrub's cursor: {}", failure.toString());
+            LOG.debug("cannot store the scrub's state: {}", failure.toString());
         }
     }
 
-    private Path getCursorFile() {
-        return store.listDataDirectories().getFirst().resolve(CURSOR_FILE_NAME);
+    private Path getStateFile(String fileName) {
+        return store.listDataDirectories().getFirst().resolve(fileName);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.api;
 
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** The HTTP layer's rules on users, for the work that the job system does outside a request on a job. */
@@ -14,6 +15,11 @@ public interface JobPolicy {
         public UserRole limitRole(String user, UserRole role) {
             return role;
         }
+
+        @Override
+        public Set<String> updateGroups(String user, Set<String> groups) {
+            return groups;
+        }
     };
 
     /** Runs {@code creator}, or throws LIMIT_EXCEEDED if the user may have no further job. */
@@ -21,4 +27,7 @@ public interface JobPolicy {
 
     /** Returns the role with which a job is planned now, if it was started with {@code role}. */
     UserRole limitRole(String user, UserRole role);
+
+    /** Returns the groups with which a job is planned now, if it was started with {@code groups}. */
+    Set<String> updateGroups(String user, Set<String> groups);
 }

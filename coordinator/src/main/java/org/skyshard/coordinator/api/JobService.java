@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -75,8 +76,8 @@ public interface JobService {
 
     void setExecutionDuration(String jobId, Duration duration);
 
-    /** {@code role} is the caller's present one, which replaces that of the job's creation. */
-    void startJob(String jobId, UserRole role);
+    /** {@code role} and {@code groups} are the caller's present ones, which replace those of the job's creation. */
+    void startJob(String jobId, UserRole role, Set<String> groups);
 
     /** Ends a job that is not final with an error: for parameters that are invalid at run time. */
     void failJob(String jobId, String message);

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.AttachedTable;
 
@@ -17,6 +18,7 @@ import org.skyshard.common.schema.AttachedTable;
 public record JobSubmission(
         String user,
         UserRole role,
+        Set<String> groups,
         Map<String, String> parameters,
         List<AttachedTable> uploads,
         Mode mode,

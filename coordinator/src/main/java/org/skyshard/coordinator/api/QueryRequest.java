@@ -2,6 +2,7 @@ package org.skyshard.coordinator.api;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.skyshard.common.schema.AttachedTable;
 
@@ -9,6 +10,7 @@ import org.skyshard.common.schema.AttachedTable;
  * A query to run.
  *
  * @param user the authenticated user, or the name that stands for anonymous users
+ * @param groups the groups of {@code user}
  * @param rowLimit the greatest number of rows to return (MAXREC)
  * @param uploads tables named {@code TAP_UPLOAD.name}
  * @param defaultRelease the release of unqualified table names; empty for the current one
@@ -18,6 +20,7 @@ import org.skyshard.common.schema.AttachedTable;
 public record QueryRequest(
         String user,
         UserRole role,
+        Set<String> groups,
         String sql,
         OptionalLong rowLimit,
         List<AttachedTable> uploads,
@@ -28,12 +31,13 @@ public record QueryRequest(
         String idempotencyKey) {
     public QueryRequest(
             String user, String sql, OptionalLong rowLimit, List<AttachedTable> uploads, String defaultRelease) {
-        this(user, UserRole.USER, sql, rowLimit, uploads, defaultRelease);
+        this(user, UserRole.USER, Set.of(), sql, rowLimit, uploads, defaultRelease);
     }
 
     public QueryRequest(
             String user,
             UserRole role,
+            Set<String> groups,
             String sql,
             OptionalLong rowLimit,
             List<AttachedTable> uploads,
@@ -41,6 +45,7 @@ public record QueryRequest(
         this(
                 user,
                 role,
+                groups,
                 sql,
                 rowLimit,
                 uploads,
@@ -52,6 +57,6 @@ public record QueryRequest(
     }
 
     public QueryRequest withIdempotencyKey(String key) {
-        return new QueryRequest(user, role, sql, rowLimit, uploads, defaultRelease, retries, cost, trace, key);
+        return new QueryRequest(user, role, groups, sql, rowLimit, uploads, defaultRelease, retries, cost, trace, key);
     }
 }

@@ -74,6 +74,7 @@ final class PeerClient {
                 .setIdempotencyKey(request.idempotencyKey())
                 .setDefaultRelease(request.defaultRelease())
                 .setRole(request.role().name())
+                .addAllGroups(request.groups())
                 .addAllUploads(Lists.transform(request.uploads(), StoredTables::encodeTable));
         request.rowLimit().ifPresent(query::setRowLimit);
         return openResult(peer, ForwardedRequest.newBuilder().setQuery(query).build());

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -255,6 +256,7 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
         return new QueryRequest(
                         query.getUser(),
                         UserRole.parseName(query.getRole()),
+                        Set.copyOf(query.getGroupsList()),
                         query.getSql(),
                         query.hasRowLimit() ? OptionalLong.of(query.getRowLimit()) : OptionalLong.empty(),
                         query.getUploadsList().stream()

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -135,8 +136,8 @@ record JobManager(
     }
 
     @Override
-    public void startJob(String jobId, UserRole role) {
-        updater.startJob(jobId, role);
+    public void startJob(String jobId, UserRole role, Set<String> groups) {
+        updater.startJob(jobId, role, groups);
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -285,6 +286,7 @@ final class JobRun implements Runnable {
         return new QueryRequest(
                 record.getUser(),
                 execution.policy().get().limitRole(record.getUser(), UserRole.parseName(record.getRole())),
+                execution.policy().get().updateGroups(record.getUser(), Set.copyOf(record.getGroupsList())),
                 parameters.getOrDefault("QUERY", ""),
                 TapParameters.parseRowLimit(parameters),
                 uploads.tables,

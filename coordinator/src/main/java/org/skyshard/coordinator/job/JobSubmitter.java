@@ -130,6 +130,7 @@ record JobSubmitter(
                 .setId(id)
                 .setUser(submission.user())
                 .setRole(submission.role().name())
+                .addAllGroups(submission.groups())
                 .setCreationTime(millis)
                 .setDestructionTime(destructionMillis)
                 .setExecutionDurationMillis(retention.limitExecutionDuration(submission.executionDuration()));

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.Membership;
@@ -122,12 +123,12 @@ record JobUpdater(
         });
     }
 
-    void startJob(String jobId, UserRole role) {
+    void startJob(String jobId, UserRole role, Set<String> groups) {
         JobRecord started = store.updateCurrentRecord(jobId, record -> {
             if (!JobStore.isActive(record.build())) {
                 checkPending(record, "start");
                 submitter.enqueueJob(
-                        record.setRole(role.name()),
+                        record.setRole(role.name()).clearGroups().addAllGroups(groups),
                         files.readRequest(record.build()).getParametersMap());
             }
         });

@@ -29,6 +29,7 @@ record SynchronousJobs(JobSubmitter submitter, JobUpdater updater, PhaseWaiter p
         JobSubmission submission = new JobSubmission(
                 request.user(),
                 request.role(),
+                request.groups(),
                 parameters,
                 request.uploads(),
                 JobSubmission.Mode.SYNCHRONOUS,

@@ -50,8 +50,15 @@ record QueryContext(
                 : List.copyOf(earlierVersions.catalogHashes().keySet());
     }
 
+    private List<ReleaseStatus> listReadableReleases() {
+        List<ReleaseStatus> releases = catalog.listReleases();
+        return request.role() == UserRole.OPERATOR
+                ? releases
+                : ReleaseStatus.selectReadable(releases, request.groups());
+    }
+
     private List<String> listVisibleNames(boolean external) {
-        return catalog.listReleases().stream()
+        return listReadableReleases().stream()
                 .filter(release -> release.external() == external)
                 .filter(release -> release.state() == ReleaseState.PUBLISHED
                         || (release.state() == ReleaseState.STAGED && request.role() == UserRole.OPERATOR))
@@ -88,9 +95,22 @@ record QueryContext(
         if (!earlierHash.isEmpty()) {
             return catalog.pinReleaseByHash(earlierHash);
         }
-        return name != null && request.role() == UserRole.OPERATOR
-                ? catalog.pinStagedRelease(name)
-                : catalog.pinRelease(name);
+        if (request.role() == UserRole.OPERATOR) {
+            return name != null ? catalog.pinStagedRelease(name) : catalog.pinRelease(null);
+        }
+        PinnedRelease release = catalog.pinRelease(name);
+        String hash = release.getManifest().getHash();
+        if (listReadableReleases().stream()
+                .noneMatch(status -> status.manifestHash().equals(hash))) {
+            release.close();
+            throw new SkyshardException(
+                    ErrorCode.NOT_FOUND,
+                    name == null
+                            ? "user " + request.user()
+                                    + " may not read the current release; name another, as in RELEASE.table"
+                            : "there is no published release named " + name);
+        }
+        return release;
     }
 
     @Override
@@ -123,6 +143,7 @@ record QueryContext(
         }
         List<AttachedTable> tables = schemaName.equals(SchemaNames.TAP_SCHEMA)
                 ? tapSchema.getTables(
+                        listReadableReleases(),
                         userTables.listPersonalTables(request.user(), request.role(), mayReadColumnList()))
                 : schemaName.equals(SchemaNames.TAP_UPLOAD) ? request.uploads() : List.of();
         tables.forEach(table -> sources.attachedTables.put(table.schema().name(), table));

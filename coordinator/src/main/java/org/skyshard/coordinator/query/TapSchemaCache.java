@@ -1,8 +1,9 @@
 package org.skyshard.coordinator.query;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.release.ReleaseState;
@@ -13,25 +14,26 @@ import org.skyshard.common.schema.TableSchema;
 import org.skyshard.coordinator.tapschema.PublishedSchema;
 import org.skyshard.coordinator.tapschema.TapSchemaTables;
 
-/** Builds the tables of TAP_SCHEMA, and caches the part that all users share. Thread-safe. */
+/** Builds the tables of TAP_SCHEMA, and caches the part that the readers of the same releases share. Thread-safe. */
 final class TapSchemaCache {
-    private record Entry(List<ReleaseStatus> releases, List<PublishedSchema> schemas, List<AttachedTable> tables) {}
+    private record Entry(List<PublishedSchema> schemas, List<AttachedTable> tables) {}
 
     private final ReleaseCatalog catalog;
-    private volatile @Nullable Entry entry;
+    private final Cache<List<ReleaseStatus>, Entry> entries =
+            Caffeine.newBuilder().maximumSize(4).build();
 
     TapSchemaCache(ReleaseCatalog catalog) {
         this.catalog = catalog;
     }
 
-    List<AttachedTable> getTables(List<TableSchema> personalTables) {
-        List<ReleaseStatus> releases = catalog.listReleases().stream()
+    List<AttachedTable> getTables(List<ReleaseStatus> readableReleases, List<TableSchema> personalTables) {
+        List<ReleaseStatus> releases = readableReleases.stream()
                 .filter(release -> release.state() == ReleaseState.PUBLISHED)
                 .toList();
-        Entry cached = entry;
-        if (cached == null || !cached.releases().equals(releases)) {
+        Entry cached = entries.getIfPresent(releases);
+        if (cached == null) {
             cached = createEntry(releases);
-            entry = cached;
+            entries.put(releases, cached);
         }
         return personalTables.isEmpty()
                 ? cached.tables()
@@ -48,6 +50,6 @@ final class TapSchemaCache {
             }
         }
         List<PublishedSchema> schemas = PublishedSchema.describeReleases(published, currentName);
-        return new Entry(releases, schemas, TapSchemaTables.create(schemas));
+        return new Entry(schemas, TapSchemaTables.create(schemas));
     }
 }

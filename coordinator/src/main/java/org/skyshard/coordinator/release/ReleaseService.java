@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.file.ReplicatedFiles;
 import org.skyshard.cluster.membership.FormatLevel;
@@ -25,6 +26,8 @@ import org.skyshard.ingest.manifest.LoadManifest;
 /** The operations on releases that a coordinator offers. Thread-safe. */
 public final class ReleaseService implements AutoCloseable {
     private static final Duration DROP_TIMEOUT = Duration.ofSeconds(30);
+    private static final int MAXIMUM_READER_COUNT = 100;
+    private static final Pattern GROUP_NAME = Pattern.compile("(?i)(?!PUBLIC$)\\S.{0,255}");
 
     private final Membership membership;
     private final RpcChannels channels;
@@ -88,6 +91,26 @@ public final class ReleaseService implements AutoCloseable {
     public void publishRelease(String name) {
         checkFormatLevel("publish release " + name);
         catalog.publishRelease(name);
+    }
+
+    /** {@code readers} has the names of groups, or only {@code PUBLIC}. */
+    public void setReaders(String name, List<String> readers) {
+        boolean isPublic = readers.size() == 1 && "PUBLIC".equalsIgnoreCase(readers.getFirst());
+        if (!isPublic
+                && (readers.isEmpty()
+                        || readers.size() > MAXIMUM_READER_COUNT
+                        || readers.stream()
+                                .anyMatch(group -> group == null
+                                        || !GROUP_NAME.matcher(group).matches()))) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT,
+                    "the readers must be either PUBLIC, or 1 to " + MAXIMUM_READER_COUNT
+                            + " groups whose names have 1 to 256 characters");
+        }
+        checkFormatLevel("set the readers of release " + name);
+        catalog.setReaders(
+                name,
+                isPublic ? List.of() : readers.stream().distinct().sorted().toList());
     }
 
     /** Checksums every replica and repairs the bad ones; returns one line for each problem. */

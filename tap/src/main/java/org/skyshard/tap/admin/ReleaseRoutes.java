@@ -3,6 +3,7 @@ package org.skyshard.tap.admin;
 import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -68,6 +69,10 @@ public final class ReleaseRoutes implements Routes {
                 "GET",
                 "/admin/releases/{name}/export",
                 call -> readContents(call, ReleaseContents::planExport));
+        addRoute(router, "POST", "/admin/releases/{name}/readers", call -> {
+            releases.setReaders(getName(call), Arrays.asList(readBody(call, String[].class)));
+            return releases.listReleases();
+        });
         addRoute(router, "POST", "/admin/releases/{name}/publish", call -> {
             releases.publishRelease(getName(call));
             return releases.listReleases();

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.skyshard.cluster.membership.FormatLevel;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -24,6 +25,7 @@ import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.storage.proto.ChunkEntry;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.tap.link.LinkIssuer;
+import org.skyshard.tap.security.User;
 
 /** The backend of a running coordinator. Releases and nodes come from its caches, without metadata requests. */
 public final class ClusterBackend implements TapBackend {
@@ -67,10 +69,12 @@ public final class ClusterBackend implements TapBackend {
     }
 
     @Override
-    public PublishedReleases getReleases() {
+    public PublishedReleases getReleases(User user) {
+        List<ReleaseStatus> statuses = catalog.listReleases();
         List<ReleaseSchema> releases = new ArrayList<>();
         String currentName = null;
-        for (ReleaseStatus status : catalog.listReleases()) {
+        for (ReleaseStatus status :
+                user.operator() ? statuses : ReleaseStatus.selectReadable(statuses, user.groups())) {
             if (status.state() != ReleaseState.PUBLISHED) {
                 continue;
             }
@@ -131,6 +135,14 @@ public final class ClusterBackend implements TapBackend {
                 .addAll(membership.getCoordinators())
                 .addAll(membership.getWorkers())
                 .build();
+    }
+
+    @Override
+    public List<String> listExpectedNodeIds() {
+        return Stream.concat(
+                        listNodes().stream().map(NodeInfo::id),
+                        catalog.getReplicationReport().getWorkersList().stream().map(worker -> worker.getId()))
+                .toList();
     }
 
     @Override

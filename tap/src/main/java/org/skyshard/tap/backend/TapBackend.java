@@ -6,6 +6,7 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.tap.link.LinkIssuer;
+import org.skyshard.tap.security.User;
 
 /** What the HTTP layer needs from a coordinator. Thread-safe. */
 public interface TapBackend {
@@ -26,7 +27,18 @@ public interface TapBackend {
         return Optional.empty();
     }
 
-    PublishedReleases getReleases();
+    /** Returns the releases that {@code user} may read. */
+    PublishedReleases getReleases(User user);
+
+    /** Returns all published releases. */
+    default PublishedReleases getReleases() {
+        return getReleases(new User("(coordinator)", true));
+    }
+
+    /** Returns the workers that hold replicas or are registered, and the registered coordinators. */
+    default List<String> listExpectedNodeIds() {
+        return listNodes().stream().map(NodeInfo::id).toList();
+    }
 
     /** Returns the chunks of a published release, by chunk ID, which is HEALPix order. */
     List<Chunk> listChunks(String release);

@@ -117,7 +117,7 @@ public final class ConsoleRoutes implements Routes {
     }
 
     private void sendStatus(HttpCall call) throws IOException {
-        PublishedReleases releases = backend.getReleases();
+        PublishedReleases releases = backend.getReleases(call.getUser());
         call.sendJson(new Status(
                 call.getUser(),
                 releases.currentName(),
@@ -128,7 +128,7 @@ public final class ConsoleRoutes implements Routes {
 
     /** The parameter RELEASE selects the first schema and the subject of the examples. */
     private void sendCatalog(HttpCall call) throws IOException {
-        PublishedReleases releases = backend.getReleases();
+        PublishedReleases releases = backend.getReleases(call.getUser());
         String requestedName = call.getParameters().getValue("RELEASE");
         PublishedReleases selection = releases.findRelease(requestedName).isPresent()
                 ? new PublishedReleases(releases.releases(), requestedName)
@@ -149,7 +149,7 @@ public final class ConsoleRoutes implements Routes {
 
     private ReleaseSchema getRelease(HttpCall call) {
         String name = call.getPathParameter("name");
-        return backend.getReleases()
+        return backend.getReleases(call.getUser())
                 .findRelease(name)
                 .orElseThrow(() -> new SkyshardException(ErrorCode.NOT_FOUND, "unknown release " + name));
     }

@@ -4,5 +4,7 @@ package org.skyshard.tap.http;
 public enum Access {
     PUBLIC,
     USER,
+    /** Monitors and operators. */
+    MONITOR,
     OPERATOR
 }

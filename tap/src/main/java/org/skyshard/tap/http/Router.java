@@ -147,7 +147,13 @@ public final class Router extends Handler.Abstract {
                         ? authenticator.authenticateUser(
                                 call.getClientAddress(), call.getHeader("Authorization"), call.requiresCredentials())
                         : getLocalUser(connection));
-        if (access == Access.OPERATOR && !call.getUser().operator()) {
+        if (call.getUser().monitor()) {
+            if (access == Access.USER || access == Access.OPERATOR) {
+                throw new SkyshardException(
+                        ErrorCode.FORBIDDEN, "user " + call.getUser().name() + " may only read metrics");
+            }
+        } else if ((access == Access.OPERATOR || access == Access.MONITOR)
+                && !call.getUser().operator()) {
             throw new SkyshardException(
                     call.getUser().isAnonymous() ? ErrorCode.UNAUTHENTICATED : ErrorCode.FORBIDDEN,
                     "user " + call.getUser().name() + " lacks the operator role, which " + call.getPath() + " requires"

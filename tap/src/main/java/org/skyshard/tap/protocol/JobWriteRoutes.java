@@ -130,6 +130,7 @@ public final class JobWriteRoutes implements Routes {
         JobStatus job = jobService.createJob(new JobSubmission(
                 call.getUser().name(),
                 call.getUserRole(),
+                call.getUser().groups(),
                 parameters,
                 uploads,
                 run && parameterError == null ? JobSubmission.Mode.STARTED : JobSubmission.Mode.PENDING,
@@ -225,7 +226,7 @@ public final class JobWriteRoutes implements Routes {
     private void startJob(HttpCall call, JobStatus job) {
         String parameterError = findParameterError(jobs.completeOptions(job).parameters());
         if (parameterError == null) {
-            jobService.startJob(job.id(), call.getUserRole());
+            jobService.startJob(job.id(), call.getUserRole(), call.getUser().groups());
         } else {
             jobService.failJob(job.id(), parameterError);
         }

@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.skyshard.cluster.concurrent.Concurrency;
@@ -25,6 +26,7 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.api.UserRole;
 import org.skyshard.coordinator.tapschema.AdqlIdentifiers;
 import org.skyshard.tap.backend.PublishedReleases;
 import org.skyshard.tap.backend.TapBackend;
@@ -177,7 +179,8 @@ public final class LookupWarmUp implements AutoCloseable {
 
     private QueryResult executeQuery(String sql) {
         return backend.getQueryService()
-                .executeQuery(new QueryRequest("(warm-up)", sql, OptionalLong.of(ROW_LIMIT), List.of(), ""));
+                .executeQuery(new QueryRequest(
+                        "(warm-up)", UserRole.OPERATOR, Set.of(), sql, OptionalLong.of(ROW_LIMIT), List.of(), ""));
     }
 
     @Override

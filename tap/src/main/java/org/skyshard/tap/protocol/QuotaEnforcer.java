@@ -4,9 +4,8 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Striped;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.locks.ReadWriteLock;
-import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
@@ -17,6 +16,7 @@ import org.skyshard.coordinator.api.JobSubmission;
 import org.skyshard.coordinator.api.StoredJobTotals;
 import org.skyshard.coordinator.api.UserRole;
 import org.skyshard.coordinator.query.TableChanges;
+import org.skyshard.tap.security.Authenticator;
 import org.skyshard.tap.security.Quota;
 
 /**
@@ -24,26 +24,23 @@ import org.skyshard.tap.security.Quota;
  * to different coordinators can exceed them by one job for each coordinator.
  */
 public final class QuotaEnforcer implements JobPolicy {
-    private final Function<String, Quota> quotas;
-    private final BiFunction<String, UserRole, UserRole> roleLimits;
+    private final Authenticator users;
     private final JobService jobService;
     private final Multiset<String> syncQueryUsers = ConcurrentHashMultiset.create();
     private final Multiset<String> submittingUsers = ConcurrentHashMultiset.create();
     private final Striped<ReadWriteLock> userLocks = Striped.lazyWeakReadWriteLock(1024);
 
-    public QuotaEnforcer(
-            Function<String, Quota> quotas, BiFunction<String, UserRole, UserRole> roleLimits, JobService jobService) {
-        this.roleLimits = roleLimits;
-        this.quotas = quotas;
+    public QuotaEnforcer(Authenticator users, JobService jobService) {
+        this.users = users;
         this.jobService = jobService;
     }
 
     public OptionalLong getByteLimit(String user) {
-        return toOptional(quotas.apply(user).maxStoredBytes());
+        return toOptional(users.getQuota(user).maxStoredBytes());
     }
 
     public OptionalLong getTableByteLimit(String user) {
-        return toOptional(quotas.apply(user).maxTableBytes());
+        return toOptional(users.getQuota(user).maxTableBytes());
     }
 
     private static OptionalLong toOptional(@Nullable Long limit) {
@@ -52,7 +49,7 @@ public final class QuotaEnforcer implements JobPolicy {
 
     /** Counts a synchronous query until {@link #endSyncQuery}, which must follow unless this throws. */
     void beginSyncQuery(String user) {
-        Integer limit = quotas.apply(user).maxSyncQueries();
+        Integer limit = users.getQuota(user).maxSyncQueries();
         if (limit != null && syncQueryUsers.add(user, 1) >= limit) {
             syncQueryUsers.remove(user);
             throw createError(user, "max_sync_queries", limit, "wait for a query to finish");
@@ -65,7 +62,12 @@ public final class QuotaEnforcer implements JobPolicy {
 
     @Override
     public UserRole limitRole(String user, UserRole role) {
-        return roleLimits.apply(user, role);
+        return users.limitRole(user, role);
+    }
+
+    @Override
+    public Set<String> updateGroups(String user, Set<String> groups) {
+        return users.updateGroups(user, groups);
     }
 
     /** A job that drops a table stores no rows and can replace the table's job, so it may be one job beyond the limit. */
@@ -77,7 +79,7 @@ public final class QuotaEnforcer implements JobPolicy {
         if (dropsTable && submission.mode() == JobSubmission.Mode.SYNCHRONOUS) {
             return creator.get();
         }
-        Quota quota = quotas.apply(user);
+        Quota quota = users.getQuota(user);
         if (quota.maxActiveJobs() == null
                 && quota.maxStoredJobs() == null
                 && quota.maxStoredRows() == null
@@ -129,7 +131,7 @@ public final class QuotaEnforcer implements JobPolicy {
 
     /** Refuses to start a PENDING job, which may have been created before the user's results reached a quota. */
     void checkJobStart(String user) {
-        Quota quota = quotas.apply(user);
+        Quota quota = users.getQuota(user);
         if (quota.maxStoredRows() != null || quota.maxStoredBytes() != null) {
             checkStoredResults(user, quota, jobService.sumJobs(user));
         }

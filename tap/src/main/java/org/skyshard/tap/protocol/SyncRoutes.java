@@ -115,6 +115,7 @@ public final class SyncRoutes implements Routes {
         QueryRequest request = new QueryRequest(
                 call.getUser().name(),
                 call.getUserRole(),
+                call.getUser().groups(),
                 query.sql(),
                 query.rowLimit(),
                 context.uploadReader().readUploads(call, query.sql()),

@@ -69,7 +69,8 @@ public record VosiRoutes(TapBackend backend, CapabilitiesDocument capabilities, 
     }
 
     private List<PublishedSchema> describeSchemas(HttpCall call) {
-        return backend.getReleases().describeSchemas(new JobAccess(backend.getJobService()).listPersonalTables(call));
+        return backend.getReleases(call.getUser())
+                .describeSchemas(new JobAccess(backend.getJobService()).listPersonalTables(call));
     }
 
     /** Returns a schema with only the named table. The current release comes first, so it resolves unqualified names. */
@@ -98,7 +99,7 @@ public record VosiRoutes(TapBackend backend, CapabilitiesDocument capabilities, 
                 .addElement("title", "Skyshard query examples")
                 .closeElement("head")
                 .openElement("body", "vocab", "http://www.ivoa.net/rdf/examples#");
-        for (QueryExample example : ExampleGenerator.createExamples(backend, backend.getReleases())) {
+        for (QueryExample example : ExampleGenerator.createExamples(backend, backend.getReleases(call.getUser()))) {
             xml.openElement("div", "id", example.id(), "resource", "#" + example.id(), "typeof", "example")
                     .addElement("h2", example.name(), "property", "name")
                     .addElement("pre", example.query(), "property", "query")

@@ -9,13 +9,19 @@ import org.skyshard.common.SkyshardException;
  *
  * @param passwordBcrypt the bcrypt hash of the password for Basic authentication
  * @param tokenSha256 the hexadecimal SHA-256 hash of a random bearer token
+ * @param monitor whether the account may read metrics, and nothing else
  */
 public record Account(
         String name,
         @Nullable String passwordBcrypt,
         @Nullable String tokenSha256,
-        boolean operator) {
+        boolean operator,
+        boolean monitor) {
     public Account {
+        if (operator && monitor) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT, "user " + name + " cannot be both an operator and a monitor");
+        }
         if (name == null || !name.matches("[\\w.@+-]{1,128}") || name.equals(User.ANONYMOUS_NAME)) {
             throw new SkyshardException(
                     ErrorCode.INVALID_INPUT,

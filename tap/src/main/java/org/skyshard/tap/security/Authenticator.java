@@ -9,9 +9,9 @@ import com.google.common.base.Utf8;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -20,35 +20,73 @@ import org.skyshard.tap.security.JwtVerifier.Identity;
 
 /** Turns an Authorization header into a user. Thread-safe. */
 public final class Authenticator implements AutoCloseable {
-    private final Map<String, Account> accountsByName = new HashMap<>();
-    private final Map<String, User> usersByTokenHash = new HashMap<>();
+    /** {@code identities} has verified credentials by the hash of their header: bcrypt and signature checks cost far more than a lookup. */
+    private record State(UserDirectory directory, Cache<String, Identity> identities) {
+        State(UserDirectory directory) {
+            this(
+                    directory,
+                    Caffeine.newBuilder()
+                            .maximumSize(100_000)
+                            .expireAfterAccess(Duration.ofMinutes(10))
+                            .build());
+        }
+    }
+
     private final @Nullable JwtVerifier jwtVerifier;
     private final boolean allowAnonymous;
+    private final boolean hasCredentials;
+    private final PasswordChecker passwordChecker = new PasswordChecker((_, input) -> verifyPassword(input));
 
-    /** Verified credentials by the hash of their header: bcrypt and signature checks cost far more than a lookup. */
-    private final Cache<String, Identity> verifiedIdentities = Caffeine.newBuilder()
-            .maximumSize(100_000)
-            .expireAfterAccess(Duration.ofMinutes(10))
-            .build();
+    /** The groups in each user's latest token, for quotas and weights, which apply between requests. */
+    private final Cache<String, Set<String>> claimedGroupsByUser =
+            Caffeine.newBuilder().maximumSize(100_000).build();
 
-    private final PasswordChecker passwordChecker = new PasswordChecker(this::verifyPassword);
+    private volatile State state;
 
-    public Authenticator(List<Account> accounts, @Nullable OidcSettings oidc, boolean allowAnonymous) {
-        for (Account account : accounts) {
-            if (accountsByName.put(account.name(), account) != null
-                    || (account.tokenSha256() != null
-                            && usersByTokenHash.put(account.tokenSha256(), createUser(account)) != null)) {
-                throw new SkyshardException(
-                        ErrorCode.INVALID_INPUT, "user " + account.name() + " repeats another user's name or token");
-            }
-        }
+    public Authenticator(UserDirectory directory, @Nullable OidcSettings oidc, boolean allowAnonymous) {
+        state = new State(directory);
+        hasCredentials = directory.hasAccounts() || oidc != null;
         jwtVerifier = oidc == null ? null : new JwtVerifier(oidc);
         this.allowAnonymous = allowAnonymous;
     }
 
     /** Returns false if nobody can authenticate, in which case a caller is identified by its local account. */
     public boolean hasCredentials() {
-        return !accountsByName.isEmpty() || jwtVerifier != null;
+        return hasCredentials;
+    }
+
+    /** Applies to all later requests. A server that was started with credentials keeps requiring them, also without any account. */
+    public void setDirectory(UserDirectory directory) {
+        if (!hasCredentials && directory.hasAccounts()) {
+            throw new SkyshardException(ErrorCode.INVALID_INPUT, "the first account needs a restart of the cluster");
+        }
+        state = new State(directory);
+    }
+
+    public Quota getQuota(String name) {
+        return state.directory.getQuota(name, listGroups(name));
+    }
+
+    public double getWeight(String name) {
+        return state.directory.getWeight(listGroups(name));
+    }
+
+    /** Returns the present groups of a user who had {@code earlierGroups}. Only a token shows those of an identity provider's user. */
+    public Set<String> updateGroups(String name, Set<String> earlierGroups) {
+        if (jwtVerifier == null || !name.startsWith(JwtVerifier.NAME_PREFIX)) {
+            return listGroups(name);
+        }
+        // A coordinator that takes over a job may have seen no token of its user.
+        claimedGroupsByUser.asMap().putIfAbsent(name, earlierGroups);
+        return state.directory.listGroups(name, earlierGroups);
+    }
+
+    private Set<String> listGroups(String name) {
+        UserDirectory directory = state.directory;
+        Set<String> claimedGroups = claimedGroupsByUser.getIfPresent(name);
+        return directory.findAccount(name) == null && !name.startsWith(JwtVerifier.NAME_PREFIX)
+                ? Set.of()
+                : directory.listGroups(name, Objects.requireNonNullElse(claimedGroups, Set.of()));
     }
 
     public boolean allowsAnonymous() {
@@ -62,7 +100,7 @@ public final class Authenticator implements AutoCloseable {
                 || (jwtVerifier != null && name.startsWith(JwtVerifier.NAME_PREFIX))) {
             return role;
         }
-        Account account = accountsByName.get(name);
+        Account account = state.directory.findAccount(name);
         if (account != null && account.operator()) {
             return role;
         }
@@ -83,10 +121,11 @@ public final class Authenticator implements AutoCloseable {
             throw createError("authentication is required: send a bearer token, or a user name and password");
         }
         String cacheKey = Passwords.hashToken(header);
-        Identity identity = verifiedIdentities.getIfPresent(cacheKey);
+        State current = state;
+        Identity identity = current.identities.getIfPresent(cacheKey);
         if (identity == null || identity.expirationTime().isBefore(Instant.now())) {
-            identity = verifyHeader(clientAddress, header);
-            verifiedIdentities.put(cacheKey, identity);
+            identity = verifyHeader(current.directory, clientAddress, header);
+            current.identities.put(cacheKey, identity);
         }
         return identity.user();
     }
@@ -99,23 +138,23 @@ public final class Authenticator implements AutoCloseable {
         }
     }
 
-    private Identity verifyHeader(String clientAddress, String header) {
+    private Identity verifyHeader(UserDirectory directory, String clientAddress, String header) {
         String[] words = header.strip().split(" +", 2);
         if (words.length == 2 && words[0].equalsIgnoreCase("Bearer")) {
-            User user = usersByTokenHash.get(Passwords.hashToken(words[1]));
-            if (user != null) {
-                return new Identity(user, Instant.MAX);
+            Account account = directory.findTokenAccount(words[1]);
+            if (account != null) {
+                return createIdentity(directory, account);
             } else if (jwtVerifier != null) {
-                return jwtVerifier.verifyToken(words[1]);
+                return addListedGroups(directory, jwtVerifier.verifyToken(words[1]));
             }
             throw createError("invalid bearer token");
         } else if (words.length == 2 && words[0].equalsIgnoreCase("Basic")) {
-            return verifyBasic(clientAddress, words[1]);
+            return verifyBasic(directory, clientAddress, words[1]);
         }
         throw createError("unsupported Authorization header: use Bearer or Basic");
     }
 
-    private Identity verifyBasic(String clientAddress, String encoded) {
+    private Identity verifyBasic(UserDirectory directory, String clientAddress, String encoded) {
         String[] fields;
         try {
             byte[] bytes = Base64.getDecoder().decode(encoded);
@@ -126,32 +165,47 @@ public final class Authenticator implements AutoCloseable {
         }
         String password = fields.length == 2 ? fields[1] : "";
         // Clients that know only Basic, such as TOPCAT, can send a bearer token as the password.
-        User tokenUser = usersByTokenHash.get(Passwords.hashToken(password));
-        if (tokenUser != null && tokenUser.name().equals(fields[0])) {
-            return new Identity(tokenUser, Instant.MAX);
+        Account tokenAccount = directory.findTokenAccount(password);
+        if (tokenAccount != null && tokenAccount.name().equals(fields[0])) {
+            return createIdentity(directory, tokenAccount);
         } else if (jwtVerifier != null && fields[0].equals("oidc")) {
-            return jwtVerifier.verifyToken(password);
+            return addListedGroups(directory, jwtVerifier.verifyToken(password));
         }
-        boolean isCorrect = passwordChecker.checkPassword(clientAddress, fields[0], password);
-        Account account = accountsByName.get(fields[0]);
-        if (!isCorrect || account == null) {
+        Account account = directory.findAccount(fields[0]);
+        // The checker remembers outcomes, so its input includes the hash, which a reload may change.
+        String hash = account == null ? "" : Objects.requireNonNullElse(account.passwordBcrypt(), "");
+        if (!passwordChecker.checkPassword(clientAddress, fields[0], hash + ":" + password) || account == null) {
             throw createError("wrong user name or password");
         }
-        return new Identity(createUser(account), Instant.MAX);
+        return createIdentity(directory, account);
     }
 
-    private boolean verifyPassword(String name, String password) {
-        Account account = accountsByName.get(name);
-        if (account == null || account.passwordBcrypt() == null) {
+    private static boolean verifyPassword(String hashAndPassword) {
+        String[] fields = hashAndPassword.split(":", 2);
+        if (fields[0].isEmpty()) {
             // Take as long as a real check, so that timing does not reveal which names exist.
-            Passwords.hashPassword(password);
+            Passwords.hashPassword(fields[1]);
             return false;
         }
-        return Passwords.verifyPassword(password, account.passwordBcrypt());
+        return Passwords.verifyPassword(fields[1], fields[0]);
     }
 
-    private static User createUser(Account account) {
-        return new User(account.name(), account.operator());
+    private static Identity createIdentity(UserDirectory directory, Account account) {
+        return new Identity(
+                new User(
+                        account.name(),
+                        account.operator(),
+                        account.monitor(),
+                        directory.listGroups(account.name(), Set.of())),
+                Instant.MAX);
+    }
+
+    private Identity addListedGroups(UserDirectory directory, Identity claimed) {
+        User user = claimed.user();
+        claimedGroupsByUser.put(user.name(), user.groups());
+        return new Identity(
+                new User(user.name(), user.operator(), false, directory.listGroups(user.name(), user.groups())),
+                claimed.expirationTime());
     }
 
     private static SkyshardException createError(String message) {

@@ -32,6 +32,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -124,12 +125,16 @@ final class JwtVerifier implements AutoCloseable {
                             .equals("true")) {
                 throw new BadJOSEException("claim email_verified is not true");
             }
-            boolean operator = settings.operatorGroup() != null
-                    && claims.getClaim(Objects.requireNonNullElse(settings.groupsClaim(), "groups"))
-                            instanceof List<?> groups
-                    && groups.contains(settings.operatorGroup());
+            Set<String> groups = claims.getClaim(Objects.requireNonNullElse(settings.groupsClaim(), "groups"))
+                            instanceof List<?> values
+                    ? values.stream()
+                            .filter(String.class::isInstance)
+                            .map(String.class::cast)
+                            .collect(Collectors.toUnmodifiableSet())
+                    : Set.of();
+            boolean operator = settings.operatorGroup() != null && groups.contains(settings.operatorGroup());
             return new Identity(
-                    new User(NAME_PREFIX + name, operator),
+                    new User(NAME_PREFIX + name, operator, false, groups),
                     Comparators.min(
                             claims.getExpirationTime().toInstant(),
                             Instant.now().plus(KEY_LIFETIME)));

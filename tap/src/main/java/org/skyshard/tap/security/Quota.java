@@ -30,4 +30,19 @@ public record Quota(
                 maxStoredBytes != null ? maxStoredBytes : defaults.maxStoredBytes,
                 maxTableBytes != null ? maxTableBytes : defaults.maxTableBytes);
     }
+
+    /** Returns the larger of each two limits, or the one that is present. */
+    Quota takeLargerLimits(Quota other) {
+        return new Quota(
+                takeLarger(maxSyncQueries, other.maxSyncQueries),
+                takeLarger(maxActiveJobs, other.maxActiveJobs),
+                takeLarger(maxStoredJobs, other.maxStoredJobs),
+                takeLarger(maxStoredRows, other.maxStoredRows),
+                takeLarger(maxStoredBytes, other.maxStoredBytes),
+                takeLarger(maxTableBytes, other.maxTableBytes));
+    }
+
+    private static <T extends Comparable<T>> @Nullable T takeLarger(@Nullable T first, @Nullable T second) {
+        return first == null || (second != null && second.compareTo(first) > 0) ? second : first;
+    }
 }

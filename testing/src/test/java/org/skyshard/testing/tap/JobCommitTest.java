@@ -384,6 +384,7 @@ class JobCommitTest {
                 .createJob(new JobSubmission(
                         user,
                         UserRole.USER,
+                        Set.of(),
                         Map.of("QUERY", sql, "LANG", "ADQL"),
                         List.of(),
                         JobSubmission.Mode.PENDING,
@@ -611,6 +612,7 @@ class JobCommitTest {
                                 .createJob(new JobSubmission(
                                         user,
                                         UserRole.USER,
+                                        Set.of(),
                                         Map.of(),
                                         List.of(),
                                         JobSubmission.Mode.PENDING,
