@@ -12,6 +12,7 @@ import org.skyshard.plan.ChunkRouting;
 import org.skyshard.plan.ColumnRange;
 import org.skyshard.plan.Expression;
 import org.skyshard.plan.Join;
+import org.skyshard.plan.KeptRows;
 import org.skyshard.plan.Limit;
 import org.skyshard.plan.NeighborJoin;
 import org.skyshard.plan.PlanNode;
@@ -49,6 +50,16 @@ public final class PlanFormatter {
         PlanFormatter formatter = new PlanFormatter(tables);
         for (int id = 0; id <= stageId; id++) {
             formatter.formatStage(plan.getStages(id), id, id == plan.getStagesCount() - 1);
+        }
+        for (KeptRows rows : plan.getKeptRowsList()) {
+            if (rows.getStagesList().contains(stageId)) {
+                formatter.lines.add(
+                        1,
+                        INDENT
+                                + (rows.getState() == KeptRows.State.MEASURED
+                                        ? "Kept " + rows.getRowCount() + " row(s)"
+                                        : "Keep up to " + rows.getByteBudget() + " bytes, then plan again"));
+            }
         }
         return List.copyOf(formatter.lines);
     }

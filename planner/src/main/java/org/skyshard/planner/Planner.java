@@ -13,7 +13,6 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.SchemaNames;
-import org.skyshard.plan.QueryPlan;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.api.ObjectType;
 import org.skyshard.planner.api.PlannedQuery;
@@ -24,11 +23,6 @@ import org.skyshard.planner.binding.BoundQuery;
 import org.skyshard.planner.binding.Field;
 import org.skyshard.planner.binding.FieldAnnotations;
 import org.skyshard.planner.binding.QueryBinder;
-import org.skyshard.planner.logical.Estimator;
-import org.skyshard.planner.logical.Relation;
-import org.skyshard.planner.logical.UnpartitionedWork;
-import org.skyshard.planner.physical.StagePlanner;
-import org.skyshard.planner.rewrite.Optimizer;
 import org.skyshard.planner.syntax.AdqlParser;
 import org.skyshard.planner.syntax.FunctionExpander;
 import org.skyshard.planner.syntax.ParsedStatement;
@@ -91,19 +85,19 @@ public final class Planner {
                         statement.query(),
                         "an ONNX file must be uploaded with or after its CREATE MODEL statement, and serves no other");
             }
-            Estimator estimator = new Estimator();
-            Relation relation = new Optimizer(estimator, options, binder.getChunkMaps(), context.getWorkerCount())
-                    .optimize(query.relation(), query.getFieldColumns());
-            QueryPlan plan = new StagePlanner(estimator, options, context, binder.getChunkMaps()).createPlan(relation);
+            var predictions = binder.getPredictions();
+            var castSources = binder.getCastSources();
+            AdaptivePlanner planner = new AdaptivePlanner(
+                    query.relation(), query.getFieldColumns(), options, context, binder.getChunkMaps(),
+                    plan -> predictions.addStageModels(plan.toBuilder().addAllCastSources(castSources).build()));
+            AdaptivePlanner.Result result = planner.createFirstPlan();
             return new PlannedQuery(
-                    binder.getPredictions()
-                            .addStageModels(plan.toBuilder()
-                                    .addAllCastSources(binder.getCastSources())
-                                    .build()),
+                    result.plan(),
                     createResultColumns(query.fields(), tableChange != null),
                     statement.mode(),
-                    Math.round(UnpartitionedWork.estimateRows(relation, estimator)),
-                    tableChange);
+                    Math.round(result.unpartitionedRowCount()),
+                    tableChange,
+                    result.plan().getKeptRowsCount() == 0 ? null : planner);
         } catch (SqlErrors.TokenException e) {
             throw text.locateError(e);
         } catch (StackOverflowError e) {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -31,12 +32,15 @@ import org.skyshard.executor.api.MemoryBudget;
 import org.skyshard.executor.api.OutputSink;
 import org.skyshard.executor.api.SharedScan;
 import org.skyshard.executor.output.RoutedRowSource;
+import org.skyshard.plan.KeptRows;
 import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.PlanRevisions;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.StageOutput;
 import org.skyshard.plan.Stages;
+import org.skyshard.planner.api.PlannedQuery;
 import org.skyshard.planner.api.PlannerOptions;
 
 /**
@@ -70,7 +74,7 @@ public class PlanRunner implements FragmentContext {
     public static List<List<Object>> execute(InMemoryRelease release, PlannerOptions options, String sql, long seed) {
         return execute(
                 release,
-                new Planner(options).plan(sql, release.createPlanningContext(2)).plan(),
+                revisePlan(release, new Planner(options).plan(sql, release.createPlanningContext(2)), seed),
                 seed,
                 1L << 30);
     }
@@ -78,6 +82,44 @@ public class PlanRunner implements FragmentContext {
     /** A small {@code memoryBytes} makes operators spill. */
     public static List<List<Object>> execute(InMemoryRelease release, QueryPlan plan, long seed, long memoryBytes) {
         return new PlanRunner(release, plan, seed, memoryBytes).executePlan();
+    }
+
+    /**
+     * Returns one of the plans that the query's owner would execute in turn, usually the last. The seed decides which rows exceed
+     * their budget; the others are measured.
+     */
+    public static QueryPlan revisePlan(InMemoryRelease release, PlannedQuery query, long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        QueryPlan plan = query.plan();
+        while (PlanRevisions.hasPendingRows(plan) && random.nextInt(5) > 0) {
+            PlanRunner runner = new PlanRunner(release, plan, seed, 1L << 30);
+            List<KeptRows> outcomes = plan.getKeptRowsList().stream()
+                    .map(rows -> rows.getState() != KeptRows.State.PENDING
+                            ? rows
+                            : random.nextInt(4) == 0
+                                    ? rows.toBuilder()
+                                            .setState(KeptRows.State.ABANDONED)
+                                            .build()
+                                    : runner.measureRows(rows))
+                    .toList();
+            plan = Objects.requireNonNullElse(query.replanner().createPlan(outcomes), plan);
+        }
+        return plan;
+    }
+
+    KeptRows measureRows(KeptRows rows) {
+        while (outputs.size() <= Collections.max(rows.getStagesList())) {
+            executeStage(plan.getStages(outputs.size()));
+        }
+        return rows.toBuilder()
+                .setState(KeptRows.State.MEASURED)
+                .setRowCount(rows.getStagesList().stream()
+                        .map(outputs::get)
+                        .flatMap(List::stream)
+                        .flatMap(List::stream)
+                        .mapToLong(Batch::rowCount)
+                        .sum())
+                .build();
     }
 
     List<List<Object>> executePlan() {

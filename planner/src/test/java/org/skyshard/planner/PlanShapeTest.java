@@ -20,6 +20,8 @@ import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.plan.Function;
+import org.skyshard.plan.KeptRows;
+import org.skyshard.plan.PlanRevisions;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.ScanConstraint;
@@ -183,6 +185,64 @@ class PlanShapeTest implements PlanningContext {
         String text = describePlan(new Planner().plan(sql, context).plan());
 
         assertThat(text.contains("DENSE_RANK")).as(text).isEqualTo(expectedNumbering);
+    }
+
+    /** The counts are the chunk stages of the plan for 1,000 kept rows, and of the one that has abandoned them all. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            1 | 3 | SELECT MEDIAN(flux) FROM detection WHERE SIN(mjd) > 0.9
+            1 | 6 | SELECT band, MEDIAN(flux), MAD(flux) FROM detection WHERE SIN(mjd) > 0.9 GROUP BY band
+            1 | 3 | SELECT MEDIAN(d.flux / o.flux) FROM detection d JOIN object o USING (object_id) WHERE SIN(o.flux) > 0.9
+            1 | 2 | SELECT ra, RANK() OVER (ORDER BY flux) FROM object WHERE NOT is_primary
+            1 | 2 | SELECT flux - AVG(flux) OVER (PARTITION BY band) FROM detection WHERE SIN(mjd) > 0.9
+            1 | 2 | SELECT ra FROM object WHERE SIN(ra) > 0.9 AND flux > (SELECT AVG(flux) FROM object WHERE SIN(ra) > 0.9)
+            1 | 2 | SELECT ra FROM object WHERE SIN(ra) > 0.9 AND flux > (SELECT AVG(radius) FROM object WHERE SIN(dec) > 0.9)
+            1 | 3 | WITH s AS (SELECT object_id, STDDEV(flux) AS x FROM detection GROUP BY object_id), a AS (SELECT AVG(x) AS m FROM s), b AS (SELECT AVG(x) AS m FROM s, a WHERE x < 3 * a.m) SELECT object_id FROM s, b WHERE x > b.m
+            1 | 2 | WITH s AS (SELECT o.class, AVG(d.flux) AS x, MAX(d.mjd) AS y FROM object o JOIN detection d USING (object_id) GROUP BY o.object_id, o.class) SELECT y FROM s WHERE class = 'qso' AND x > (SELECT AVG(x) FROM s)
+            1 | 2 | WITH s AS (SELECT object_id, STDDEV(flux) AS x FROM detection GROUP BY object_id) SELECT MAX(x) FROM s UNION ALL SELECT AVG(x) FROM s WHERE x > 1
+            """)
+    void readsTheTableOnceIfTheRowsFit(int expectedFittingCount, int expectedAbandonedCount, String sql) {
+        PlannedQuery query = new Planner().plan(sql, this);
+
+        QueryPlan fitting = resolveKeptRows(query, KeptRows.State.MEASURED);
+        QueryPlan abandoned = resolveKeptRows(query, KeptRows.State.ABANDONED);
+
+        assertThat(countChunkStages(fitting)).as(describePlan(fitting)).isEqualTo(expectedFittingCount);
+        assertThat(PlanRevisions.matchStages(query.plan(), fitting).values())
+                .containsAll(query.plan().getKeptRows(0).getStagesList());
+        assertThat(countChunkStages(abandoned)).as(describePlan(abandoned)).isEqualTo(expectedAbandonedCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT MEDIAN(flux) FROM detection",
+                "SELECT AVG(flux) FROM object WHERE flags = 1 UNION ALL SELECT MAX(ra) FROM object WHERE flags = 2",
+                "SELECT mjd FROM detection WHERE object_id = 5 AND flux > (SELECT AVG(flux) FROM detection WHERE object_id = 5)",
+                "WITH c AS (SELECT flux FROM object WHERE DISTANCE(ra, dec, 1, 2) < 0.01) SELECT flux FROM c WHERE flux > (SELECT AVG(flux) FROM c)"
+            })
+    void keepsNoRowsThatCannotFitOrSaveNoPass(String sql) {
+        assertThat(new Planner().plan(sql, this).plan().getKeptRowsList()).isEmpty();
+    }
+
+    private static QueryPlan resolveKeptRows(PlannedQuery query, KeptRows.State state) {
+        QueryPlan plan = query.plan();
+        while (PlanRevisions.hasPendingRows(plan)) {
+            plan = query.replanner()
+                    .createPlan(plan.getKeptRowsList().stream()
+                            .map(rows -> rows.toBuilder()
+                                    .setState(state)
+                                    .setRowCount(1000)
+                                    .build())
+                            .toList());
+        }
+        return plan;
+    }
+
+    private static long countChunkStages(QueryPlan plan) {
+        return plan.getStagesList().stream()
+                .filter(stage -> stage.getKind() == Stage.Kind.CHUNKS)
+                .count();
     }
 
     private record ScaledContext(ReleaseSchema release, int workerCount) implements PlanningContext {

@@ -61,7 +61,8 @@ class SqlSemanticsTest {
                 "geometry",
                 "frames",
                 "dialect",
-                "arrays")) {
+                "arrays",
+                "passes")) {
             try (InputStream input = SqlSemanticsTest.class.getResourceAsStream("/sql/" + file + ".sql")) {
                 new String(input.readAllBytes(), StandardCharsets.UTF_8)
                         .lines()
@@ -91,9 +92,10 @@ class SqlSemanticsTest {
         for (var entry : REFERENCES.entrySet()) {
             List<List<Object>> expected = normalize(entry.getValue().execute(referenceSql), ordered);
             for (PlannerOptions options : OPTIONS) {
-                Supplier<QueryPlan> planning = () -> new Planner(options)
-                        .plan(sql, entry.getKey().createPlanningContext(2, storesUploads))
-                        .plan();
+                Supplier<QueryPlan> planning = () -> PlanRunner.revisePlan(
+                        entry.getKey(),
+                        new Planner(options).plan(sql, entry.getKey().createPlanningContext(2, storesUploads)),
+                        sql.hashCode() + OPTIONS.indexOf(options));
                 QueryPlan plan = planning.get();
                 assertThat(planning.get()).as("a repeated planning").isEqualTo(plan);
                 List<List<Object>> actual =

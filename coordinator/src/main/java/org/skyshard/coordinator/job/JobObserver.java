@@ -40,7 +40,6 @@ import org.skyshard.planner.api.TableChange;
 final class JobObserver implements ExecutionObserver, AutoCloseable {
     private final JobStorage storage;
     private final JobLease lease;
-    private final PreparedQuery query;
     private final Checkpointer checkpointer;
     private final ProgressTracker tracker;
     private final ResultWriter resultWriter;
@@ -59,6 +58,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     private final JobUploads uploads;
     private final SlotReservation reservation;
     private final Stopwatch executionTimer = Stopwatch.createUnstarted();
+    private PreparedQuery query;
     private JobRecord started = JobRecord.getDefaultInstance();
     private boolean resumptionRecorded;
 
@@ -182,6 +182,11 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         }
         checkpointer.saveIfDue(query, execution, progress.acceptedUnitCount());
         checkExecutionDuration();
+    }
+
+    @Override
+    public void handleNewPlan(PreparedQuery revised) {
+        query = revised;
     }
 
     @Override

@@ -26,6 +26,9 @@ public interface ExecutionObserver {
     /** Receives a partial of the last stage when it arrives; the ledger may reject or revoke it. Must not block. */
     default void handleResultPartial(Partial partial) {}
 
+    /** Receives the query with the plan to which all later snapshots belong. */
+    default void handleNewPlan(PreparedQuery query) {}
+
     /** Receives the state of an execution that a failure has ended, from which another attempt can continue. */
     default void handleSuspended(ExecutionSnapshot snapshot) {}
 

@@ -26,12 +26,22 @@ final class Explanation {
     private final PreparedQuery query;
     private final Map<Integer, StageChunks> stageChunks;
     private final boolean interactive;
-    private final long startNanos = System.nanoTime();
+    private final long startNanos;
 
     Explanation(PreparedQuery query, Map<Integer, StageChunks> stageChunks, boolean interactive) {
+        this(query, stageChunks, interactive, System.nanoTime());
+    }
+
+    private Explanation(
+            PreparedQuery query, Map<Integer, StageChunks> stageChunks, boolean interactive, long startNanos) {
+        this.startNanos = startNanos;
         this.query = query;
         this.stageChunks = stageChunks;
         this.interactive = interactive;
+    }
+
+    Explanation withPlan(PreparedQuery revised, Map<Integer, StageChunks> revisedChunks) {
+        return new Explanation(revised, revisedChunks, interactive, startNanos);
     }
 
     QueryOutput describePlan() {

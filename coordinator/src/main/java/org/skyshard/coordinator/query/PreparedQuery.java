@@ -8,6 +8,7 @@ import org.skyshard.common.schema.TableSchema;
 import org.skyshard.coordinator.api.RetryBudget;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.planner.api.PlannedQuery;
+import org.skyshard.planner.api.Replanner;
 import org.skyshard.planner.api.TableChange;
 
 /**
@@ -16,6 +17,7 @@ import org.skyshard.planner.api.TableChange;
  * @param plan with the request's row limit applied, plus one row to detect an overflow
  * @param tableChange null unless the statement is CREATE TABLE or DROP TABLE
  * @param releaseName the pinned release, which results name; empty if the query reads none
+ * @param replanner null unless the first plan keeps rows
  */
 public record PreparedQuery(
         String user,
@@ -27,7 +29,8 @@ public record PreparedQuery(
         String releaseName,
         @Nullable TableChange tableChange,
         long unpartitionedRowCount,
-        RetryBudget retries)
+        RetryBudget retries,
+        @Nullable Replanner replanner)
         implements AutoCloseable {
     public PreparedQuery withPlan(QueryPlan newPlan) {
         return new PreparedQuery(
@@ -40,7 +43,8 @@ public record PreparedQuery(
                 releaseName,
                 tableChange,
                 unpartitionedRowCount,
-                retries);
+                retries,
+                replanner);
     }
 
     TableSchema getTable(String name) {

@@ -25,6 +25,7 @@ import org.skyshard.planner.Planner;
 import org.skyshard.planner.api.PlannedQuery;
 import org.skyshard.planner.api.PlannerOptions;
 import org.skyshard.planner.api.PlanningContext;
+import org.skyshard.planner.api.Replanner;
 import org.skyshard.planner.cache.PlanCache;
 import org.skyshard.planner.syntax.QueryText;
 
@@ -138,8 +139,9 @@ public final class QueryPreparer {
             PinnedRelease release = context.sources().release;
             // MAXREC limits a response, never a stored table.
             OptionalLong rowLimit = planned.tableChange() == null ? request.rowLimit() : OptionalLong.empty();
-            QueryPlan plan = applyRowLimit(
-                    planned.plan(), planned.mode() == PlannedQuery.Mode.EXECUTE ? rowLimit : OptionalLong.empty());
+            OptionalLong planLimit = planned.mode() == PlannedQuery.Mode.EXECUTE ? rowLimit : OptionalLong.empty();
+            QueryPlan plan = applyRowLimit(planned.plan(), planLimit);
+            Replanner replanner = planned.replanner();
             return new PreparedQuery(
                     request.user(),
                     plan,
@@ -150,7 +152,13 @@ public final class QueryPreparer {
                     release == null ? "" : release.getManifest().getSchema().name(),
                     planned.tableChange(),
                     planned.unpartitionedRowCount(),
-                    request.retries());
+                    request.retries(),
+                    replanner == null
+                            ? null
+                            : outcomes -> {
+                                QueryPlan revised = replanner.createPlan(outcomes);
+                                return revised == null ? null : applyRowLimit(revised, planLimit);
+                            });
         } catch (RuntimeException | Error e) {
             context.sources().close();
             throw e;

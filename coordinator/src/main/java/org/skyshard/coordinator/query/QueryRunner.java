@@ -2,6 +2,7 @@ package org.skyshard.coordinator.query;
 
 import com.google.common.collect.Comparators;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
@@ -9,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.PollingScheduler;
 import org.skyshard.cluster.membership.FormatLevel;
 import org.skyshard.cluster.membership.Membership;
@@ -38,6 +40,8 @@ import org.skyshard.exchange.protocol.QueryKey;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.task.TaskExecutor;
 import org.skyshard.ingest.partition.ReleaseRouter;
+import org.skyshard.plan.KeptRows;
+import org.skyshard.plan.PlanRevisions;
 import org.skyshard.planner.api.PlannedQuery;
 import org.skyshard.planner.api.TableChange;
 
@@ -181,21 +185,27 @@ public final class QueryRunner {
         snapshot.getStagesList()
                 .forEach(stage -> stage.getPartialsList().forEach(partial -> leases.addPartial(key, partial)));
         attachedTables.addQuery(key, query.sources().attachedTables);
-        if (query.plan().getStagesList().stream()
-                .anyMatch(stage -> stage.getOutput().hasRouting())) {
-            RoutingLocator locator = new RoutingLocator(bulkLocator, query.sources());
-            if (snapshot.getStagesCount() == 0) {
-                stageChunks.replaceAll((id, chunks) -> locator.recordRows(query.plan(), id, chunks));
-            }
-            attachedTables.addRouter(
-                    key, new ReleaseRouter(query.sources().getManifests(), locator, CONCURRENT_INDEX_REQUEST_COUNT));
-        }
+        addRouter(key, query, stageChunks, snapshot.getStagesCount() == 0);
         try {
             return new Run(key, query, stageChunks, explanation, snapshot, observer, registration).execute(interactive);
         } catch (SkyshardException e) {
             throw CastErrors.addColumnNames(e, query.plan());
         } finally {
             attachedTables.removeQuery(key);
+        }
+    }
+
+    /** With {@code recordsRows}, the router also fills the {@code rowsByChunk} of {@code stageChunks}. */
+    private void addRouter(
+            QueryKey key, PreparedQuery query, Map<Integer, StageChunks> stageChunks, boolean recordsRows) {
+        if (query.plan().getStagesList().stream()
+                .anyMatch(stage -> stage.getOutput().hasRouting())) {
+            RoutingLocator locator = new RoutingLocator(bulkLocator, query.sources());
+            if (recordsRows) {
+                stageChunks.replaceAll((id, chunks) -> locator.recordRows(query.plan(), id, chunks));
+            }
+            attachedTables.addRouter(
+                    key, new ReleaseRouter(query.sources().getManifests(), locator, CONCURRENT_INDEX_REQUEST_COUNT));
         }
     }
 
@@ -213,11 +223,11 @@ public final class QueryRunner {
     /** The successive executions of one query, each of which continues from the last one's ledgers. */
     private final class Run {
         private final QueryKey key;
-        private final PreparedQuery query;
-        private final Map<Integer, StageChunks> stageChunks;
-        private final Explanation explanation;
         private final ExecutionObserver observer;
         private final QueryRegistry.Registration registration;
+        private PreparedQuery query;
+        private Map<Integer, StageChunks> stageChunks;
+        private Explanation explanation;
         private ExecutionSnapshot snapshot;
 
         Run(
@@ -304,7 +314,28 @@ public final class QueryRunner {
         private QueryOutput driveExecution(boolean interactive) throws InterruptedException {
             observer.handleAdmitted();
             registration.setQueued(false);
+            while (true) {
+                QueryOutput output = executePlan(interactive);
+                if (output != null) {
+                    return output;
+                }
+            }
+        }
 
+        private void revisePlan(QueryExecution execution, List<KeptRows> outcomes) throws InterruptedException {
+            PlanRevision revision =
+                    PlanRevision.create(query.plan(), execution.createSnapshot(), outcomes, query.replanner());
+            PreparedQuery revised = query.withPlan(revision.plan());
+            stageChunks = chunkSelector.selectChunks(revised);
+            query = revised;
+            snapshot = revision.snapshot();
+            explanation = explanation.withPlan(query, stageChunks);
+            addRouter(key, query, stageChunks, !revision.hasRoutedRows());
+            observer.handleNewPlan(query);
+        }
+
+        /** Returns null if the query continues with a new plan. */
+        private @Nullable QueryOutput executePlan(boolean interactive) throws InterruptedException {
             HedgeDelay hedgeDelay = hedgeDelays.selectDelay(QueryClassifier.estimateTaskCost(
                     stageChunks, membership.getWorkers().size()));
             long hedgeNanos = hedgeDelay.getNanos();
@@ -344,6 +375,10 @@ public final class QueryRunner {
                             interactive
                                     ? Math.clamp(hedgeNanos / 2, MINIMUM_TICK_NANOS, SCAN_TICK_NANOS)
                                     : SCAN_TICK_NANOS);
+                    if (execution.needsNewPlan()) {
+                        revisePlan(execution, execution.listKeptRows());
+                        return null;
+                    }
                     try {
                         QueryOutput output = query.mode() == PlannedQuery.Mode.EXECUTE
                                 ? QueryOutput.create(query, execution.getResult())
@@ -358,6 +393,13 @@ public final class QueryRunner {
                     }
                 }
             } catch (DemotionException | SkyshardException e) {
+                // Rows that are kept only to save a pass must not fail a query for lack of space.
+                if (e instanceof SkyshardException failure
+                        && failure.getCode() == ErrorCode.RESOURCE_EXHAUSTED
+                        && PlanRevisions.hasPendingRows(query.plan())) {
+                    revisePlan(execution, PlanRevision.abandonPendingRows(query.plan()));
+                    return null;
+                }
                 snapshot = execution.createSnapshot();
                 observer.handleSuspended(snapshot);
                 throw e;
@@ -374,7 +416,7 @@ public final class QueryRunner {
             long startNanos = System.nanoTime();
             // An interactive query has nothing to do before its hedge delay, which is two ticks.
             long tickDeadline = startNanos + (interactive ? 2 * tickNanos : tickNanos);
-            while (!execution.isComplete()) {
+            while (!execution.isComplete() && !execution.needsNewPlan()) {
                 Notification notification = environment.pollNotification(tickDeadline - System.nanoTime());
                 if (notification != null) {
                     runStep(interactive, () -> deliverNotifications(execution, environment, notification));

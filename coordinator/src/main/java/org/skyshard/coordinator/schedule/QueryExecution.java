@@ -14,6 +14,7 @@ import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.partial.UnreadablePartialException;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.TaskEvent;
+import org.skyshard.plan.KeptRows;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
 
@@ -48,6 +49,7 @@ public final class QueryExecution {
     private final HolderMonitor holders;
     private final OutputReplicator replicator;
     private final FailureRounds heapErrors;
+    private final KeptRowsMonitor keptRows;
 
     /** By the ID of the reading stage. */
     private final List<FailureRounds> readFailures = new ArrayList<>();
@@ -95,6 +97,7 @@ public final class QueryExecution {
             stages.add(execution);
         }
         snapshot.getCountersMap().forEach(counters::add);
+        this.keptRows = new KeptRowsMonitor(query.plan().getKeptRowsList(), stages);
     }
 
     private RoaringBitmap getPlannedUnits(int stageId, Stage stage) {
@@ -116,7 +119,10 @@ public final class QueryExecution {
             checkTasks();
             scheduleStages();
         } else if (stages.stream()
-                .anyMatch(stage -> stage.needed && stage.needsAssignment && stage.hasCompleteInputs())) {
+                .anyMatch(stage -> stage.needed
+                        && stage.needsAssignment
+                        && stage.hasCompleteInputs()
+                        && !keptRows.isDeferred(stage))) {
             scheduleStages();
         }
     }
@@ -366,7 +372,7 @@ public final class QueryExecution {
             resetConsumersIfChanged(stage);
             if (!stage.needed) {
                 stage.cancelTasks();
-            } else if (stage.needsAssignment && !stage.isComplete()) {
+            } else if (stage.needsAssignment && !stage.isComplete() && !keptRows.isDeferred(stage)) {
                 if (stage.inputs.stream().allMatch(this::isConsumable)) {
                     dispatcher.assignUnits(stage);
                     // Skipping the chunks without routed rows can complete it.
@@ -412,6 +418,15 @@ public final class QueryExecution {
 
     public boolean isComplete() {
         return isConsumable(stages.getLast());
+    }
+
+    /** Returns true if the query must continue from its snapshot, with a plan for {@link #listKeptRows}. */
+    public boolean needsNewPlan() {
+        return keptRows.needsNewPlan();
+    }
+
+    public List<KeptRows> listKeptRows() {
+        return keptRows.listOutcomes();
     }
 
     /** Returns the partials whose concatenation is the result. Requires {@link #isComplete}. */

@@ -85,6 +85,7 @@ final class StageExecution {
     private final Multiset<String> taskNodeIds = HashMultiset.create();
     private final Map<HeldPartials.Holder, HeldPartials> partialsByHolder = new LinkedHashMap<>();
     private long rowCount;
+    private long byteCount;
     private long rowChecksum;
     private long inlineBytes;
     private long ledgerVersion;
@@ -220,6 +221,7 @@ final class StageExecution {
     private void addTotals(Partial partial, int sign) {
         ledgerVersion++;
         rowCount += sign * partial.getRowCount();
+        byteCount += sign * partial.getByteCount();
         rowChecksum += sign * partial.getRowChecksum();
         long bytes = sign * getInlineBytes(partial);
         inlineBytes += bytes;
@@ -245,6 +247,10 @@ final class StageExecution {
         cancelTasks();
         inlineBudget.reserveBytes(-inlineBytes);
         inlineBytes = 0;
+    }
+
+    long getByteCount() {
+        return byteCount;
     }
 
     long getRowChecksum() {

@@ -162,6 +162,7 @@ final class MatchOwner implements SchedulerEnvironment {
                 "",
                 null,
                 0,
+                null,
                 null);
         scheduleStep(simulation.random.nextInt(1000), () -> startExecution(record, tableJobId));
     }

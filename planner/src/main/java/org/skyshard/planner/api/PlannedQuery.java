@@ -10,13 +10,15 @@ import org.skyshard.plan.QueryPlan;
  *
  * @param unpartitionedRowCount the estimated work that does not depend on the selected chunks
  * @param tableChange null for a query; the plan of CREATE TABLE computes the table's rows
+ * @param replanner null unless the plan keeps rows
  */
 public record PlannedQuery(
         QueryPlan plan,
         List<ColumnSchema> columns,
         Mode mode,
         long unpartitionedRowCount,
-        @Nullable TableChange tableChange) {
+        @Nullable TableChange tableChange,
+        @Nullable Replanner replanner) {
     public enum Mode {
         EXECUTE,
         EXPLAIN,

@@ -52,6 +52,7 @@ final class PlanTemplate {
         }
         Map<Object, Object> identities = context.isReusable()
                         && query.tableChange() == null
+                        && query.replanner() == null
                         && query.plan().getSerializedSize() <= MAXIMUM_PLAN_BYTES
                         && Iterables.elementsEqual(images.values(), shape.literals())
                 ? findReplacements(shape)
@@ -94,6 +95,7 @@ final class PlanTemplate {
                         query.columns(),
                         query.mode(),
                         query.unpartitionedRowCount(),
+                        null,
                         null);
     }
 

@@ -155,6 +155,7 @@ public final class Estimator {
             case Relation.Union union ->
                 union.inputs().stream().mapToDouble(this::estimateRows).sum();
             case Relation.Shared(var input, var key) -> estimateRows(input) * key.rowFraction;
+            case Relation.Reference reference -> estimateRows(reference.input()) * reference.key().rowFraction;
             case Relation.Join join -> {
                 double leftRows = estimateRows(join.left());
                 double rightRows = estimateRows(join.right());

@@ -218,7 +218,7 @@ public sealed interface Relation {
     }
 
     /**
-     * Reads the source of the enclosing {@link Let} with {@code key}.
+     * Reads the source of the enclosing {@link Let} with {@code key}, or the rows that the query keeps under that key.
      *
      * @param input a version of that source, from which sizes and other properties are derived; traversals do not visit it
      * @param outerColumns the columns of enclosing queries that the source references

@@ -5,12 +5,14 @@ import java.util.List;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.plan.ChunkRouting;
+import org.skyshard.plan.KeptRows;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.StageInput;
 import org.skyshard.plan.StageOutput;
+import org.skyshard.plan.Stages;
 import org.skyshard.plan.UnionAll;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.api.PlannerOptions;
@@ -51,6 +53,7 @@ final class StageGraph {
             StageOutput.newBuilder().setPartitionCount(1).build();
 
     private final List<Stage> stages = new ArrayList<>();
+    private final List<KeptRows> keptRows = new ArrayList<>();
     private final PlannerOptions options;
     private final PlanningContext context;
 
@@ -79,6 +82,7 @@ final class StageGraph {
     QueryPlan.Builder finish(Fragment result) {
         return QueryPlan.newBuilder()
                 .setFormatVersion(PlanTypes.FORMAT_VERSION)
+                .addAllKeptRows(keptRows)
                 .addAllStages(stages)
                 .addStages(createStage(result, GATHER));
     }
@@ -116,6 +120,31 @@ final class StageGraph {
                 .addAllKeyColumns(branches.getFirst().getIndexes(keys))
                 .build();
         return partition(branches, output, keys);
+    }
+
+    /** Ends the branches' stages, in few enough partitions that a consumer can coalesce them if the rows turn out to be few. */
+    Fragment keepRows(List<Fragment> branches, KeptRows rows) {
+        List<Column> columns = branches.getFirst().columns();
+        Fragment stored = columns.isEmpty() || branches.stream().allMatch(Fragment::isSingle)
+                ? unite(StagePlanner.mapBranches(branches, this::materialize), Distribution.UNPLACED)
+                : partition(
+                        branches,
+                        StageOutput.newBuilder()
+                                .setKind(StageOutput.Kind.HASH)
+                                .setPartitionCount(Math.min(MAXIMUM_UNGROUPED_PARTITIONS, choosePartitionCount((double)
+                                        rows.getByteBudget())))
+                                .addAllKeyColumns(branches.getFirst().getIndexes(columns))
+                                .setBudgeted(true)
+                                .build(),
+                        columns);
+        keptRows.add(rows.toBuilder()
+                .clearStages()
+                .addAllStages(Stages.streamNodes(stored.node())
+                        .filter(PlanNode::hasStageInput)
+                        .map(node -> node.getStageInput().getStage())
+                        .toList())
+                .build());
+        return stored;
     }
 
     /** {@code sample} has the sort keys as its columns. */

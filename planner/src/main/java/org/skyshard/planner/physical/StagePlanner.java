@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.plan.KeptRows;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.plan.Scan;
@@ -44,6 +45,14 @@ public final class StagePlanner {
         this.estimator = estimator;
         this.stages = new StageGraph(options, context);
         this.chunkMaps = chunkMaps;
+    }
+
+    /** Plans the stages that store {@code source}, for the references with {@code key}. They do not depend on the state of {@code rows}. */
+    public void keepRows(Relation.SharedKey key, Relation source, KeptRows rows) {
+        Fragment stored = stages.keepRows(plan(source, Set.of()), rows);
+        boolean isSmall = rows.getState() == KeptRows.State.MEASURED
+                && rows.getRowCount() <= stages.getOptions().getSingleThreadRows();
+        sharedFragments.put(key, isSmall ? stages.materialize(stored) : stored);
     }
 
     public QueryPlan createPlan(Relation root) {

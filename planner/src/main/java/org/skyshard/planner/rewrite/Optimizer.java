@@ -26,11 +26,15 @@ public final class Optimizer {
         this.chunkMaps = chunkMaps;
     }
 
-    /** Returns an equivalent relation with exactly these columns, in order. */
+    /** Applies the rewrites that depend on no size. */
+    public static Relation pushPredicates(Relation root) {
+        return PredicatePushdown.rewrite(ProjectionPullUp.rewrite(Determinism.inlineUnshared(root)));
+    }
+
+    /** Continues from {@link #pushPredicates}, and returns an equivalent relation with exactly these columns, in order. */
     public Relation optimize(Relation root, List<Column> columns) {
         Set<Column> required = new HashSet<>(columns);
-        Relation relation = PredicatePushdown.rewrite(ProjectionPullUp.rewrite(Determinism.inlineUnshared(root)));
-        relation = new JoinOrdering(estimator, options, chunkMaps).rewrite(SemiJoinPushdown.rewrite(relation));
+        Relation relation = new JoinOrdering(estimator, options, chunkMaps).rewrite(SemiJoinPushdown.rewrite(root));
         relation = new DisjunctiveJoins(estimator, options).rewrite(relation);
         relation = ColumnPruning.prune(NullKeySplitting.rewrite(LimitPushdown.rewrite(relation)), required);
         Relation reduced = reduceExchanges(relation);

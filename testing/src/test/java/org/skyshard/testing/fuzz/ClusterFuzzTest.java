@@ -19,6 +19,12 @@ class ClusterFuzzTest {
         createFuzzer(FuzzOptions.readProperties(1, 160)).verifyLightCurveRounds();
     }
 
+    @Test
+    void answersQueriesThatReadRowsSeveralTimes() throws Exception {
+        createFuzzer(FuzzOptions.readProperties(1, 80))
+                .verifyGeneratorRounds(RepeatedReadGenerator::generateQuery, seed -> Fuzzer.createCatalog(seed, false));
+    }
+
     private Fuzzer createFuzzer(FuzzOptions options) {
         return new Fuzzer(
                 options,

@@ -30,6 +30,12 @@ class FaultFuzzTest {
         createFuzzer(FuzzOptions.readProperties(2, 60)).verifyLightCurveRounds();
     }
 
+    @Test
+    void answersQueriesThatReadRowsSeveralTimesDespiteFaults() throws Exception {
+        createFuzzer(FuzzOptions.readProperties(1, 100))
+                .verifyGeneratorRounds(RepeatedReadGenerator::generateQuery, seed -> Fuzzer.createCatalog(seed, false));
+    }
+
     private Fuzzer createFuzzer(FuzzOptions options) {
         return new Fuzzer(
                 options,

@@ -97,7 +97,7 @@ final class InProcessEngine implements FuzzEngine {
         } catch (SkyshardException _) {
             // The mutation has made the statement invalid.
         }
-        return cache.planQuery(statement, context).plan();
+        return PlanRunner.revisePlan(release, cache.planQuery(statement, context), sql.hashCode());
     }
 
     /** Declares the table's geometry column, if it has one, and appends the hidden columns that a load would. */

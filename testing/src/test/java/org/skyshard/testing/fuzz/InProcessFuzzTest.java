@@ -21,6 +21,15 @@ class InProcessFuzzTest {
     }
 
     @Test
+    void answersQueriesThatReadRowsSeveralTimes() throws Exception {
+        new Fuzzer(
+                        FuzzOptions.readProperties(3, 150),
+                        (catalog, _, seed) -> new InProcessEngine(catalog, seed, new PlanFeatures()),
+                        System.out)
+                .verifyGeneratorRounds(RepeatedReadGenerator::generateQuery, seed -> Fuzzer.createCatalog(seed, false));
+    }
+
+    @Test
     void answersStatisticsAndStoredGeometriesAndArrays() throws Exception {
         new Fuzzer(
                         FuzzOptions.readProperties(2, 160),

@@ -6,6 +6,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 import org.skyshard.plan.Aggregate;
 import org.skyshard.plan.AggregateCall;
+import org.skyshard.plan.KeptRows;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.plan.ScanConstraint;
@@ -48,6 +49,13 @@ final class PlanFeatures {
                 .flatMap(stage -> Stages.streamNodes(stage.getRoot()))
                 .toList();
         FEATURES.forEach((name, test) -> counts.merge(name, nodes.stream().anyMatch(test) ? 1 : 0, Integer::sum));
+        for (KeptRows.State state :
+                List.of(KeptRows.State.PENDING, KeptRows.State.MEASURED, KeptRows.State.ABANDONED)) {
+            counts.merge(
+                    state + " rows",
+                    plan.getKeptRowsList().stream().anyMatch(rows -> rows.getState() == state) ? 1 : 0,
+                    Integer::sum);
+        }
         List<ScanConstraint> constraints = plan.getStagesList().stream()
                 .flatMap(stage -> stage.getConstraintsList().stream())
                 .toList();

@@ -128,6 +128,9 @@ class ThresholdFuzzTest {
             new Fuzzer(readOptions(80), factory, System.out)
                     .verifyGeneratorRounds(
                             ThresholdQueryGenerator::generateQuery, seed -> new FuzzCatalog(seed, 20, 1000));
+            new Fuzzer(readOptions(60), factory, System.out)
+                    .verifyGeneratorRounds(
+                            RepeatedReadGenerator::generateQuery, seed -> Fuzzer.createCatalog(seed, false));
         }
 
         private static void verifyPathRounds(FuzzEngine.Factory factory, int queryDivisor) throws Exception {

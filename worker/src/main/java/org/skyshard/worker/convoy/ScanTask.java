@@ -175,6 +175,7 @@ final class ScanTask {
     /** A job stores each gathered partial while the scan goes on, so those start small and grow with the output. */
     private long getPartialByteLimit() {
         return stage.getOutput().getKind() == StageOutput.Kind.GATHER
+                        || stage.getOutput().getBudgeted()
                 ? Math.clamp(earlierPartialBytes / 4, MINIMUM_RESULT_PARTIAL_BYTES, MAXIMUM_PARTIAL_BYTES)
                 : MAXIMUM_PARTIAL_BYTES;
     }
