@@ -6,6 +6,7 @@ import static org.skyshard.executor.kernel.Operation.SIMD_NANOS;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
@@ -26,6 +27,9 @@ import org.skyshard.plan.FunctionRegistry;
 public final class IntegerKernels {
     /** Rounding to this many digits before the point makes every DECIMAL zero. */
     private static final int MAXIMUM_ROUNDED_DIGITS = 40;
+
+    private static final long[] POWERS_OF_TEN =
+            LongStream.iterate(1, power -> 10 * power).limit(19).toArray();
 
     private IntegerKernels() {}
 
@@ -50,6 +54,17 @@ public final class IntegerKernels {
             case SUBTRACT -> createLong(2 * SIMD_NANOS, exact, IntegerKernels::subtract);
             case MULTIPLY -> createLong(SCALAR_NANOS, exact, IntegerKernels::multiply);
             case ABS -> createLong(SCALAR_NANOS, exact, IntegerKernels::computeAbsolute);
+            case SIGN -> createLong(SCALAR_NANOS, exact, IntegerKernels::computeSigns);
+            case ROUND ->
+                createLong(
+                        4 * SCALAR_NANOS,
+                        exact,
+                        (values, digits, rowCount, results) -> round(values, digits, true, rowCount, results));
+            case TRUNCATE ->
+                createLong(
+                        4 * SCALAR_NANOS,
+                        exact,
+                        (values, digits, rowCount, results) -> round(values, digits, false, rowCount, results));
             case BIT_AND, BIT_OR, BIT_XOR ->
                 createLong(
                         SIMD_NANOS,
@@ -195,6 +210,30 @@ public final class IntegerKernels {
         for (int row = 0; row < rowCount; row++) {
             results[row] = Math.abs(values[row]);
             signs |= results[row];
+        }
+        return signs < 0;
+    }
+
+    private static boolean computeSigns(long[] values, long[] unusedRight, int rowCount, long[] results) {
+        for (int row = 0; row < rowCount; row++) {
+            results[row] = Long.signum(values[row]);
+        }
+        return false;
+    }
+
+    /** A unit of more than 10^18 counts as an overflow, so that the exact kernel decides. */
+    private static boolean round(long[] values, long[] digits, boolean toNearest, int rowCount, long[] results) {
+        long signs = 0;
+        for (int row = 0; row < rowCount; row++) {
+            if (digits[row] <= -POWERS_OF_TEN.length) {
+                return true;
+            }
+            long unit = POWERS_OF_TEN[(int) Math.max(0, -digits[row])];
+            long remainder = values[row] % unit;
+            long sign = values[row] >> 63;
+            long roundsAway = toNearest ? (unit - 1 - 2 * Math.abs(remainder)) >> 63 : 0;
+            results[row] = values[row] - remainder + (((unit ^ sign) - sign) & roundsAway);
+            signs |= (values[row] ^ results[row]) & roundsAway;
         }
         return signs < 0;
     }
