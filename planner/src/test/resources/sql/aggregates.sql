@@ -154,3 +154,4 @@ SELECT band, VON_NEUMANN_ETA(FLOOR(mjd), flux) FROM detection GROUP BY band
 = SELECT band, SUM(d * d) / (COUNT(*) * VAR_POP(flux)) FROM (SELECT band, flux, flux - LAG(flux::DOUBLE) OVER (PARTITION BY band ORDER BY FLOOR(mjd), flux) AS d FROM detection WHERE flux IS NOT NULL) GROUP BY band
 SELECT SKEWNESS(1e12 + tract), KURTOSIS(1e12 + tract), REDUCED_CHI2(1e12 + tract, 1), SKEWNESS(0.1), KURTOSIS(0.1), REDUCED_CHI2(0.1, ra), STETSON_K(0.1, ra), VON_NEUMANN_ETA(ra, 0.1) FROM object
 = SELECT SKEWNESS(tract), KURTOSIS(tract), VAR_SAMP(tract), NULL, NULL, 0e0, NULL, NULL FROM object
+SELECT a.band, MEDIAN(a.mjd * b.dec), PERCENTILE_DISC(0.3) WITHIN GROUP (ORDER BY a.object_id + b.visit_id DESC) FILTER (WHERE a.band <> 'g' AND a.flux > 50), MEDIAN(a.visit_id + b.visit_id), COUNT(*) FROM detection a, visit b GROUP BY a.band

@@ -139,3 +139,7 @@ SELECT b, B FROM (VALUES (1, 10, 20)) s (id, b, B) NATURAL JOIN (VALUES (20, 5))
 = VALUES (10, 20)
 SELECT b, B FROM (VALUES (20, 5), (21, 6)) w (B, weight) FULL JOIN (VALUES (1, 10, 20)) s (id, b, B) USING (B)
 = VALUES (10, 20), (NULL, 21)
+-- The nearest rows without a radius.
+SELECT a.object_id, b.object_id FROM object a JOIN object b ON a.object_id <> b.object_id QUALIFY RANK() OVER (PARTITION BY a.object_id ORDER BY 3600 * DISTANCE(a.ra, a.dec, b.ra, b.dec)) = 5
+SELECT a.object_id, MIN(DISTANCE(a.ra, a.dec, e.ra, e.dec)) FROM object a JOIN external e ON e.magnitude > 19.5 - a.flags AND MOD(e.source_id, 5) = MOD(a.flags, 5) GROUP BY a.object_id
+SELECT t.name, COUNT(*) FROM (SELECT t.name, RANK() OVER (PARTITION BY t.name ORDER BY DISTANCE(t.ra, t.dec, e.ra, e.dec)) AS r FROM TAP_UPLOAD.targets t, external e) t WHERE r <= 3 GROUP BY t.name

@@ -210,7 +210,7 @@ final class AdaptivePlanner implements Replanner {
     }
 
     private Relation optimizeRelation(Relation relation, List<Column> outputs, Estimator estimator) {
-        return new Optimizer(estimator, options, chunkMaps, context.getWorkerCount()).optimize(relation, outputs);
+        return new Optimizer(estimator, options, chunkMaps, context).optimize(relation, outputs);
     }
 
     private double computeByteBudget(Relation source, Estimator estimator) {

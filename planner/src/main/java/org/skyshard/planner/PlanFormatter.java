@@ -245,6 +245,9 @@ public final class PlanFormatter {
                         + joinNames(join.getRightKeysList(), right) + ")";
                 yield method + "Join " + join.getType() + (join.getLeftKeysCount() == 0 ? "" : keys)
                         + (join.hasOverlap() ? " with interval index" : "")
+                        + (join.hasNearest()
+                                ? " of the nearest " + join.getNearest().getCount()
+                                : "")
                         + (join.hasCondition()
                                 ? " where " + ExpressionFormatter.format(join.getCondition(), input)
                                 : "");

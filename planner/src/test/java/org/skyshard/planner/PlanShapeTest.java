@@ -146,7 +146,8 @@ class PlanShapeTest implements PlanningContext {
             Ch Ch P | CellExpand | SELECT a.ra FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.1
             Ch P | Aggregate FINAL | SELECT detection_id, COUNT(*) FROM detection GROUP BY 1
             C S Cr P | sampled by stage 1 | SELECT ra FROM object ORDER BY flux
-            C S C S C S | PERCENTILE_LOWER_BOUND | SELECT band, MEDIAN(flux) FROM detection GROUP BY band
+            C S C S | PERCENTILE_LOWER_BOUND | SELECT band, MEDIAN(flux) FROM detection GROUP BY band
+            C S Ch Ph P S P S | PERCENTILE_LOWER_BOUND | SELECT band, MEDIAN(mjd) FROM detection GROUP BY band
             C S | (streaming) | SELECT COUNT(DISTINCT object_id) FROM detection
             S C | Prune detection by 10 ID(s) | SELECT mjd FROM detection JOIN TAP_UPLOAD.targets USING (object_id)
             S C S | Prune object by cone | SELECT t.name, o.flux FROM TAP_UPLOAD.targets t LEFT JOIN object o ON DISTANCE(t.ra, t.dec, o.ra, o.dec) < 0.001
@@ -187,30 +188,32 @@ class PlanShapeTest implements PlanningContext {
         assertThat(text.contains("DENSE_RANK")).as(text).isEqualTo(expectedNumbering);
     }
 
-    /** The counts are the chunk stages of the plan for 1,000 kept rows, and of the one that has abandoned them all. */
+    /** The count is that of the passes if the rows do not fit. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            1 | 3 | SELECT MEDIAN(flux) FROM detection WHERE SIN(mjd) > 0.9
-            1 | 6 | SELECT band, MEDIAN(flux), MAD(flux) FROM detection WHERE SIN(mjd) > 0.9 GROUP BY band
-            1 | 3 | SELECT MEDIAN(d.flux / o.flux) FROM detection d JOIN object o USING (object_id) WHERE SIN(o.flux) > 0.9
-            1 | 2 | SELECT ra, RANK() OVER (ORDER BY flux) FROM object WHERE NOT is_primary
-            1 | 2 | SELECT flux - AVG(flux) OVER (PARTITION BY band) FROM detection WHERE SIN(mjd) > 0.9
-            1 | 2 | SELECT ra FROM object WHERE SIN(ra) > 0.9 AND flux > (SELECT AVG(flux) FROM object WHERE SIN(ra) > 0.9)
-            1 | 2 | SELECT ra FROM object WHERE SIN(ra) > 0.9 AND flux > (SELECT AVG(radius) FROM object WHERE SIN(dec) > 0.9)
-            1 | 3 | WITH s AS (SELECT object_id, STDDEV(flux) AS x FROM detection GROUP BY object_id), a AS (SELECT AVG(x) AS m FROM s), b AS (SELECT AVG(x) AS m FROM s, a WHERE x < 3 * a.m) SELECT object_id FROM s, b WHERE x > b.m
-            1 | 2 | WITH s AS (SELECT o.class, AVG(d.flux) AS x, MAX(d.mjd) AS y FROM object o JOIN detection d USING (object_id) GROUP BY o.object_id, o.class) SELECT y FROM s WHERE class = 'qso' AND x > (SELECT AVG(x) FROM s)
-            1 | 2 | WITH s AS (SELECT object_id, STDDEV(flux) AS x FROM detection GROUP BY object_id) SELECT MAX(x) FROM s UNION ALL SELECT AVG(x) FROM s WHERE x > 1
+            2 | SELECT MEDIAN(flux) FROM detection WHERE SIN(mjd) > 0.9
+            4 | SELECT band, MEDIAN(flux), MAD(flux) FROM detection WHERE SIN(mjd) > 0.9 GROUP BY band
+            2 | SELECT MEDIAN(d.flux / o.flux) FROM detection d JOIN object o USING (object_id) WHERE SIN(o.flux) > 0.9
+            2 | SELECT ra, RANK() OVER (ORDER BY flux) FROM object WHERE NOT is_primary
+            2 | SELECT flux - AVG(flux) OVER (PARTITION BY band) FROM detection WHERE SIN(mjd) > 0.9
+            2 | SELECT ra FROM object WHERE SIN(ra) > 0.9 AND flux > (SELECT AVG(flux) FROM object WHERE SIN(ra) > 0.9)
+            2 | SELECT ra FROM object WHERE SIN(ra) > 0.9 AND flux > (SELECT AVG(radius) FROM object WHERE SIN(dec) > 0.9)
+            3 | WITH s AS (SELECT object_id, STDDEV(flux) AS x FROM detection GROUP BY object_id), a AS (SELECT AVG(x) AS m FROM s), b AS (SELECT AVG(x) AS m FROM s, a WHERE x < 3 * a.m) SELECT object_id FROM s, b WHERE x > b.m
+            2 | WITH s AS (SELECT o.class, AVG(d.flux) AS x, MAX(d.mjd) AS y FROM object o JOIN detection d USING (object_id) GROUP BY o.object_id, o.class) SELECT y FROM s WHERE class = 'qso' AND x > (SELECT AVG(x) FROM s)
+            1 | WITH s AS (SELECT object_id, STDDEV(flux) AS x FROM detection GROUP BY object_id) SELECT MAX(x) FROM s UNION ALL SELECT AVG(x) FROM s WHERE x > 1
             """)
-    void readsTheTableOnceIfTheRowsFit(int expectedFittingCount, int expectedAbandonedCount, String sql) {
+    void readsTheTableOnceIfTheRowsFit(int expectedAbandonedPassCount, String sql) {
         PlannedQuery query = new Planner().plan(sql, this);
 
         QueryPlan fitting = resolveKeptRows(query, KeptRows.State.MEASURED);
         QueryPlan abandoned = resolveKeptRows(query, KeptRows.State.ABANDONED);
 
-        assertThat(countChunkStages(fitting)).as(describePlan(fitting)).isEqualTo(expectedFittingCount);
+        assertThat(countChunkStages(fitting)).as(describePlan(fitting)).isOne();
         assertThat(PlanRevisions.matchStages(query.plan(), fitting).values())
                 .containsAll(query.plan().getKeptRows(0).getStagesList());
-        assertThat(countChunkStages(abandoned)).as(describePlan(abandoned)).isEqualTo(expectedAbandonedCount);
+        assertThat(countSuccessivePasses(abandoned, abandoned.getStagesList().getLast()))
+                .as(describePlan(abandoned))
+                .isEqualTo(expectedAbandonedPassCount);
     }
 
     @ParameterizedTest
@@ -237,6 +240,14 @@ class PlanShapeTest implements PlanningContext {
                             .toList());
         }
         return plan;
+    }
+
+    private static int countSuccessivePasses(QueryPlan plan, Stage stage) {
+        return (stage.getKind() == Stage.Kind.CHUNKS ? 1 : 0)
+                + Stages.getInputStages(stage).stream()
+                        .mapToInt(input -> countSuccessivePasses(plan, plan.getStages(input)))
+                        .max()
+                        .orElse(0);
     }
 
     private static long countChunkStages(QueryPlan plan) {

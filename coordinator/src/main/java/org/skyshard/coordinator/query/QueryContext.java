@@ -166,6 +166,11 @@ record QueryContext(
     }
 
     @Override
+    public boolean hasOutdatedNodes() {
+        return !membership.listRecentNodesBelow(FormatLevel.VERSION_0_6_0).isEmpty();
+    }
+
+    @Override
     public int getCoreCount() {
         return getWorkerCount()
                 * membership.getWorkers().stream()

@@ -102,6 +102,9 @@ public record JoinDefinition(
     }
 
     JoinTable createTable(Batch rows) {
+        if (node.getJoin().hasNearest()) {
+            return new NearestTable(node.getJoin().getNearest(), rows);
+        }
         return node.hasNeighborJoin()
                 ? NeighborTable.create(node.getNeighborJoin(), rows)
                 : new HashJoinTable(this, rows);

@@ -28,6 +28,7 @@ public final class PairEmitter {
     private final @Nullable ExpressionEvaluator condition;
     private final PairBatch pairs;
     private final PairBuffer candidates;
+    private final PairBuffer trialPairs;
     /** The output of a LEFT or FULL join: the matches, and the unmatched rows between them. */
     private final PairBuffer outerPairs;
 
@@ -50,6 +51,7 @@ public final class PairEmitter {
         condition = residual == null ? null : new ExpressionEvaluator(residual);
         pairs = new PairBatch(definition);
         candidates = new PairBuffer(definition.getMaximumPairCount());
+        trialPairs = new PairBuffer(definition.getMaximumPairCount());
         outerPairs = new PairBuffer(definition.getMaximumPairCount());
     }
 
@@ -90,6 +92,24 @@ public final class PairEmitter {
             candidates.count += length;
             processCandidatesIfFull();
         }
+    }
+
+    /** Returns how many of the pairs of one left row with {@code rightRows[0, count)} meet the condition. It adds none. */
+    int countMatches(int leftRow, int[] rightRows, int count) {
+        if (condition == null) {
+            return count;
+        }
+        int matchCount = 0;
+        for (int start = 0, length; start < count; start += length) {
+            context.checkCancelled();
+            length = trialPairs.reserve(count - start);
+            Arrays.fill(trialPairs.leftRows, 0, length, leftRow);
+            System.arraycopy(rightRows, start, trialPairs.rightRows, 0, length);
+            matchCount += condition
+                    .filter(pairs.setPairs(trialPairs.leftRows, trialPairs.rightRows, length))
+                    .getCount();
+        }
+        return matchCount;
     }
 
     /** Calls {@link #addMatches} for each of {@code count} left rows; overwrites {@code starts}. */

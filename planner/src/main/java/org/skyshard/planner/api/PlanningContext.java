@@ -55,6 +55,11 @@ public interface PlanningContext {
         return Long.MAX_VALUE;
     }
 
+    /** Returns true if a node may still run version 0.5.0, so that the plan must have nothing that is new since. */
+    default boolean hasOutdatedNodes() {
+        return false;
+    }
+
     int getWorkerCount();
 
     /** Returns the number of cores of all workers together. */

@@ -9,6 +9,7 @@ import org.skyshard.common.sky.SkyFrame;
 import org.skyshard.plan.Function;
 import org.skyshard.planner.geometry.Geometry;
 import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.DisplacedPosition;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.typing.Coercions;
@@ -48,12 +49,13 @@ final class EpochPropagation {
                 Function.MULTIPLY, apply(Function.SUBTRACT, values.get(7), values.get(6)), RADIANS_PER_MILLIARCSECOND);
         Scalar radialMotion =
                 apply(Function.DIVIDE, apply(Function.MULTIPLY, values.get(2), values.get(5)), UNIT_VELOCITY);
-        List<Scalar> position = Geometry.computePosition(
-                values.get(0),
-                values.get(1),
-                apply(Function.ADD, computeDisplacement(radialMotion, scale), Constant.of(1.0)),
-                computeDisplacement(values.get(3), scale),
-                computeDisplacement(values.get(4), scale));
+        List<Scalar> position = new DisplacedPosition(
+                        values.get(0),
+                        values.get(1),
+                        apply(Function.ADD, computeDisplacement(radialMotion, scale), Constant.of(1.0)),
+                        computeDisplacement(values.get(3), scale),
+                        computeDisplacement(values.get(4), scale))
+                .computeCoordinates();
         return new Geometry(
                 GeometryType.POINT,
                 start.system().frame().equals(SkyFrame.ICRS) ? CoordinateSystem.parse("ICRS") : start.system(),

@@ -92,6 +92,11 @@ final class RecordingContext implements PlanningContext {
     }
 
     @Override
+    public boolean hasOutdatedNodes() {
+        return recordCall(PlanningContext::hasOutdatedNodes);
+    }
+
+    @Override
     public int getWorkerCount() {
         return recordCall(PlanningContext::getWorkerCount);
     }

@@ -14,6 +14,7 @@ import org.skyshard.plan.ValueType;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.DisplacedPosition;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.typing.CoordinateSystem;
@@ -35,7 +36,6 @@ public record Geometry(
         @Nullable Geometry enclosingCircle) {
     private static final Constant ZERO = Constant.of(0.0);
     private static final Constant HALF_TURN = Constant.of(180.0);
-    private static final Constant FULL_TURN = Constant.of(360.0);
 
     public Geometry(GeometryType shape, CoordinateSystem system, List<Scalar> components) {
         this(shape, system, components, null);
@@ -49,7 +49,7 @@ public record Geometry(
                     Function.TAN, apply(Function.RADIANS, apply(Function.MULTIPLY, width, Constant.of(corner[0]))));
             Scalar north = apply(
                     Function.TAN, apply(Function.RADIANS, apply(Function.MULTIPLY, height, Constant.of(corner[1]))));
-            vertices.addAll(computePosition(ra, dec, Constant.of(1.0), east, north));
+            vertices.addAll(new DisplacedPosition(ra, dec, Constant.of(1.0), east, north).computeCoordinates());
         }
         if (Scalars.getColumns(ra).isEmpty() && Scalars.getColumns(dec).isEmpty()) {
             return new Geometry(GeometryType.POLYGON, system, vertices);
@@ -62,23 +62,6 @@ public record Geometry(
                 system,
                 vertices,
                 new Geometry(GeometryType.CIRCLE, system, List.of(ra, dec, radius)));
-    }
-
-    /** Returns the direction of the vector that has the given components in the local basis at {@code ra} and {@code dec}. */
-    public static List<Scalar> computePosition(Scalar ra, Scalar dec, Scalar radial, Scalar east, Scalar north) {
-        Scalar sine = apply(Function.SIN, apply(Function.RADIANS, dec));
-        Scalar cosine = apply(Function.COS, apply(Function.RADIANS, dec));
-        // The x axis is on the equator at ra, and the y axis points east.
-        Scalar x = apply(
-                Function.SUBTRACT, apply(Function.MULTIPLY, radial, cosine), apply(Function.MULTIPLY, north, sine));
-        Scalar z = apply(Function.ADD, apply(Function.MULTIPLY, radial, sine), apply(Function.MULTIPLY, north, cosine));
-        Scalar offset = apply(Function.DEGREES, apply(Function.ATAN2, east, x));
-        Scalar projected = apply(
-                Function.SQRT,
-                apply(Function.ADD, apply(Function.MULTIPLY, x, x), apply(Function.MULTIPLY, east, east)));
-        return List.of(
-                apply(Function.MOD, apply(Function.ADD, apply(Function.ADD, ra, offset), FULL_TURN), FULL_TURN),
-                apply(Function.DEGREES, apply(Function.ATAN2, z, projected)));
     }
 
     /** Returns the geometry whose value is {@code text}, which has been validated as a {@code shape}. */

@@ -18,11 +18,6 @@ import org.skyshard.planner.scalar.Simplifier;
 public record DistanceCondition(Position first, Position second, Scalar radius, boolean inclusive, boolean exact) {
     /** Covers the rounding errors of a derived radius. */
     private static final double RADIUS_SLACK = 1 + 1e-9;
-    /** Scaling a distance by a factor between these neither overflows nor underflows. */
-    private static final double MINIMUM_FACTOR = 1e-12;
-
-    private static final double MAXIMUM_FACTOR = 1e12;
-    private static final int MAXIMUM_DIGITS = 20;
 
     /** A pair of DOUBLE expressions. */
     public record Position(Scalar ra, Scalar dec) {
@@ -107,68 +102,25 @@ public record DistanceCondition(Position first, Position second, Scalar radius, 
         return first.equals(other.first) && second.equals(other.second);
     }
 
-    /** Solves {@code value <= bound} for a distance inside the value. */
+    /** Solves {@code lesser <= greater} for a distance inside either. */
     private static @Nullable DistanceCondition match(
-            Relation relation, Scalar value, Scalar bound, boolean inclusive, boolean exact) {
-        if (!(value instanceof Call call) || call.type() != ValueType.DOUBLE) {
+            Relation relation, Scalar lesser, Scalar greater, boolean inclusive, boolean exact) {
+        DistanceSolver solver = new DistanceSolver(relation);
+        DistanceSolver.Bound bound = solver.solveBound(new DistanceSolver.Bound(lesser, greater, true));
+        if (bound == null) {
+            bound = solver.solveBound(new DistanceSolver.Bound(greater, lesser, false));
+        }
+        if (bound == null) {
             return null;
         }
-        if (call.function() == Function.DISTANCE) {
-            return new DistanceCondition(
-                    new Position(call.getArgument(0), call.getArgument(1)),
-                    new Position(call.getArgument(2), call.getArgument(3)),
-                    bound,
-                    inclusive,
-                    exact);
-        }
-        boolean commutes = call.function() == Function.ADD || call.function() == Function.MULTIPLY;
-        List<Scalar> operands =
-                commutes && !hasDistance(call.getArgument(0)) ? call.arguments().reversed() : call.arguments();
-        Scalar inverse = hasDistance(operands.getFirst()) ? invert(relation, call.function(), operands, bound) : null;
-        return inverse == null
-                ? null
-                : match(
-                        relation,
-                        operands.getFirst(),
-                        Simplifier.simplify(Scalars.apply(Function.MULTIPLY, inverse, Constant.of(RADIUS_SLACK))),
-                        true,
-                        false);
-    }
-
-    /**
-     * Returns a bound on the first operand, up to a relative rounding error, given one on the function's result. Only a
-     * non-negative bound can hold, because the first operand is required not to be negative.
-     */
-    private static @Nullable Scalar invert(Relation relation, Function function, List<Scalar> operands, Scalar bound) {
-        Scalar other = operands.getLast();
-        ValueRange range = ValueRange.derive(relation, other);
-        if (ValueRange.derive(relation, operands.getFirst()).minimum() < 0) {
-            return null;
-        }
-        return switch (function) {
-            case MULTIPLY ->
-                range.minimum() > MINIMUM_FACTOR && range.isWithin(MAXIMUM_FACTOR)
-                        ? Scalars.apply(Function.DIVIDE, bound, other)
-                        : null;
-            case DIVIDE ->
-                range.minimum() >= 0 && range.isWithin(MAXIMUM_FACTOR)
-                        ? Scalars.apply(Function.MULTIPLY, bound, other)
-                        : null;
-            case RADIANS -> Scalars.apply(Function.DEGREES, bound);
-            case ADD -> range.minimum() >= 0 ? bound : null;
-            case POWER -> Constant.getNumber(other) == 2 ? Scalars.apply(Function.SQRT, bound) : null;
-            case CEILING -> bound;
-            case FLOOR -> Scalars.apply(Function.ADD, bound, Constant.of(1.0));
-            case ROUND, TRUNCATE ->
-                other instanceof Constant && range.isWithin(MAXIMUM_DIGITS)
-                        ? Scalars.apply(Function.ADD, bound, Constant.of(Math.pow(10, -range.minimum())))
-                        : null;
-            default -> null;
-        };
-    }
-
-    private static boolean hasDistance(Scalar value) {
-        return Scalars.contains(value, term -> Scalars.matchCall(term, Function.DISTANCE) != null);
+        Call distance = (Call) bound.value();
+        boolean isUnchanged = distance.equals(lesser);
+        return new DistanceCondition(
+                new Position(distance.getArgument(0), distance.getArgument(1)),
+                new Position(distance.getArgument(2), distance.getArgument(3)),
+                bound.limit(),
+                inclusive || !isUnchanged,
+                exact && isUnchanged);
     }
 
     public DistanceCondition reverse() {
@@ -177,7 +129,7 @@ public record DistanceCondition(Position first, Position second, Scalar radius, 
 
     /** Returns an upper bound of the radius, at most 180, for a relation that outputs the radius's columns. */
     public double getMaximumRadius(Relation relation) {
-        double maximum = ValueRange.derive(relation, radius).maximum();
+        double maximum = ValueRange.deriveFiltered(relation, radius).maximum();
         return Math.clamp(radius instanceof Constant ? maximum : maximum * RADIUS_SLACK, 0, 180);
     }
 }

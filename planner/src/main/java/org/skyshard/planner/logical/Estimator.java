@@ -159,16 +159,16 @@ public final class Estimator {
             case Relation.Join join -> {
                 double leftRows = estimateRows(join.left());
                 double rightRows = estimateRows(join.right());
-                double pairs = leftRows * rightRows * estimateSelectivity(join, join.condition());
+                // Catalogs are matched because they have the same sources, which chance alignments do not count.
+                double pairs = Math.max(
+                        leftRows * rightRows * estimateSelectivity(join, join.condition()),
+                        JoinCondition.analyze(join).distance() == null ? 0 : Math.min(leftRows, rightRows));
                 yield switch (join.type()) {
                     case SEMI -> Math.min(pairs, leftRows);
                     case ANTI -> leftRows;
                     case LEFT -> Math.max(pairs, leftRows);
                     case FULL -> Math.max(pairs, leftRows + rightRows);
-                    default ->
-                        JoinCondition.analyze(join).distance() == null
-                                ? pairs
-                                : Math.max(pairs, Math.min(leftRows, rightRows));
+                    default -> pairs;
                 };
             }
             case Relation.Unary unary -> estimateRows(unary.input());

@@ -86,6 +86,16 @@ public record JoinCondition(
                 return oriented;
             }
         }
+        for (DistanceCondition oriented : List.of(distance, distance.reverse())) {
+            boolean movesLeft = oriented.second().isComputedFrom(rightColumns);
+            Set<Column> movingColumns = movesLeft ? leftColumns : rightColumns;
+            DistanceCondition initial = movesLeft || oriented.second().isComputedFrom(leftColumns)
+                    ? new ProperMotions(join, movingColumns).boundInitialPosition(oriented)
+                    : null;
+            if (initial != null && initial.first().isComputedFrom(movingColumns)) {
+                return movesLeft ? initial : initial.reverse();
+            }
+        }
         return null;
     }
 

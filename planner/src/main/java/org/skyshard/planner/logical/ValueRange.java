@@ -12,6 +12,7 @@ import org.skyshard.plan.FunctionDefinition;
 import org.skyshard.plan.FunctionRegistry;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Comparisons;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
@@ -27,13 +28,25 @@ public record ValueRange(double minimum, double maximum) {
 
     /** Derives the bounds from column statistics. They hold up to rounding errors of a few ulps. */
     public static ValueRange derive(Relation relation, Scalar value) {
+        return derive(relation, value, false);
+    }
+
+    /**
+     * As {@link #derive(Relation, Scalar)}, and also from the constant bounds in the relation's filters. The result does not hold
+     * for an expression that moves below those, and it ties a cached plan to their constants.
+     */
+    static ValueRange deriveFiltered(Relation relation, Scalar value) {
+        return derive(relation, value, true);
+    }
+
+    private static ValueRange derive(Relation relation, Scalar value, boolean usesFilters) {
         if (!Types.isNumeric(value.type())) {
             return UNBOUNDED;
         }
         return switch (Scalars.removeWideningCasts(value)) {
             case Constant constant -> enclose(Constant.getNumber(constant));
-            case Column column -> deriveColumn(relation, column);
-            case Call call -> deriveCall(relation, call);
+            case Column column -> deriveColumn(relation, column, usesFilters);
+            case Call call -> deriveCall(relation, call, usesFilters);
         };
     }
 
@@ -45,7 +58,7 @@ public record ValueRange(double minimum, double maximum) {
         return minimum >= -magnitude && maximum <= magnitude;
     }
 
-    private static ValueRange deriveColumn(Relation relation, Column column) {
+    private static ValueRange deriveColumn(Relation relation, Column column, boolean usesFilters) {
         return switch (relation) {
             case Relation.Scan scan -> {
                 ColumnOrigin origin = ColumnOrigin.find(scan, column);
@@ -72,27 +85,48 @@ public record ValueRange(double minimum, double maximum) {
             }
             case Relation.Project(var input, var assignments) -> {
                 Scalar assigned = assignments.get(column);
-                yield assigned == null ? UNBOUNDED : derive(input, assigned);
+                yield assigned == null ? UNBOUNDED : derive(input, assigned, usesFilters);
             }
             case Relation.Join join ->
-                deriveColumn(join.left().getColumns().contains(column) ? join.left() : join.right(), column);
+                deriveColumn(
+                        join.left().getColumns().contains(column) ? join.left() : join.right(), column, usesFilters);
             case Relation.Union _, Relation.Expand _ -> UNBOUNDED;
             case Relation.Aggregate(var input, var _, var calls)
             when calls.containsKey(column) -> {
                 Aggregation call = calls.get(column);
                 yield switch (call.function()) {
                     case MIN, MAX, AVG, PERCENTILE_CONT, PERCENTILE_DISC ->
-                        derive(input, call.arguments().getFirst());
+                        derive(input, call.arguments().getFirst(), usesFilters);
                     default -> call.isCount() ? enclose(0, MAXIMUM_COUNT) : UNBOUNDED;
                 };
             }
-            case Relation.Unary unary -> deriveColumn(unary.input(), column);
+            case Relation.Filter(var input, var condition)
+            when usesFilters -> deriveColumn(input, column, true).applyBounds(column, condition);
+            case Relation.Unary unary -> deriveColumn(unary.input(), column, usesFilters);
         };
     }
 
-    private static ValueRange deriveCall(Relation relation, Call call) {
+    private ValueRange applyBounds(Column column, Scalar condition) {
+        double lower = minimum;
+        double upper = maximum;
+        for (Scalar conjunct : Scalars.getConjuncts(condition)) {
+            if (conjunct instanceof Call call
+                    && Comparisons.isComparison(call.function())
+                    && Scalars.removeWideningCasts(call.getArgument(0)) == column) {
+                double bound = Constant.getNumber(call.getArgument(1));
+                switch (call.function()) {
+                    case GREATER, GREATER_OR_EQUAL -> lower = bound > lower ? bound : lower;
+                    case LESS, LESS_OR_EQUAL -> upper = bound < upper ? bound : upper;
+                    default -> {}
+                }
+            }
+        }
+        return lower <= upper ? new ValueRange(lower, upper) : this;
+    }
+
+    private static ValueRange deriveCall(Relation relation, Call call, boolean usesFilters) {
         List<ValueRange> ranges = call.arguments().stream()
-                .map(argument -> derive(relation, argument))
+                .map(argument -> derive(relation, argument, usesFilters))
                 .toList();
         ValueRange first = ranges.getFirst();
         ValueRange last = ranges.getLast();

@@ -11,6 +11,7 @@ import org.skyshard.plan.Expression;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.Join;
 import org.skyshard.plan.JoinType;
+import org.skyshard.plan.NearestRows;
 import org.skyshard.plan.NeighborJoin;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.Scan;
@@ -19,6 +20,7 @@ import org.skyshard.planner.logical.DistanceCondition;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.IntervalCondition;
 import org.skyshard.planner.logical.JoinCondition;
+import org.skyshard.planner.logical.NearestPairs;
 import org.skyshard.planner.logical.Nullability;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
@@ -95,6 +97,27 @@ record JoinInputs(Relation.Join join, JoinCondition condition, List<Fragment> le
             message.setCondition(encodeCondition(residual, leftInput, rightInput));
         }
         return createFragment(leftInput.createParent().setJoin(message), leftInput, rightInput, distribution);
+    }
+
+    /** The keys have few values, so they are only tested for the candidates. */
+    Fragment createNearestJoin(Fragment probe, Fragment build, NearestPairs pairs) {
+        DistanceCondition.Position first = pairs.unit().first();
+        DistanceCondition.Position second = pairs.unit().second();
+        Map<Scalar, Column> leftComputed = new HashMap<>();
+        Map<Scalar, Column> rightComputed = new HashMap<>();
+        Fragment leftInput = probe.compute(List.of(first.ra(), first.dec()), leftComputed);
+        Fragment rightInput = build.compute(List.of(second.ra(), second.dec()), rightComputed);
+        Join.Builder message = Join.newBuilder()
+                .setNearest(NearestRows.newBuilder()
+                        .setLeftRa(leftInput.getIndex(first.ra(), leftComputed))
+                        .setLeftDec(leftInput.getIndex(first.dec(), leftComputed))
+                        .setRightRa(rightInput.getIndex(second.ra(), rightComputed))
+                        .setRightDec(rightInput.getIndex(second.dec(), rightComputed))
+                        .setCount((int) pairs.matchCount()));
+        if (!condition.conjuncts().isEmpty()) {
+            message.setCondition(encodeCondition(condition.conjuncts(), leftInput, rightInput));
+        }
+        return createFragment(leftInput.createParent().setJoin(message), leftInput, rightInput, probe.distribution());
     }
 
     /** Joins on the distance condition; {@code extraConjuncts} may reference columns that the fragments added. */

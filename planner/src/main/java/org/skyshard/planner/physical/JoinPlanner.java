@@ -15,6 +15,7 @@ import org.skyshard.planner.logical.ChunkMaps;
 import org.skyshard.planner.logical.DistanceCondition;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.JoinCondition;
+import org.skyshard.planner.logical.NearestPairs;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Call;
@@ -91,6 +92,11 @@ final class JoinPlanner {
             return List.of(joinByHash(inputs, bytes));
         }
         return joinByBroadcast(inputs, byDistance);
+    }
+
+    List<Fragment> joinNearest(JoinInputs inputs, NearestPairs pairs) {
+        Fragment build = stages.materialize(stages.gather(inputs.right()));
+        return StagePlanner.mapBranches(inputs.left(), probe -> inputs.createNearestJoin(probe, build, pairs));
     }
 
     private List<Fragment> joinFootprints(ReplicatedFootprints footprints) {

@@ -22,6 +22,7 @@ import org.skyshard.planner.api.PlanningContext;
 import org.skyshard.planner.logical.ChunkMaps;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.JoinCondition;
+import org.skyshard.planner.logical.NearestPairs;
 import org.skyshard.planner.logical.RankLimit;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.scalar.Column;
@@ -38,6 +39,8 @@ public final class StagePlanner {
     /** The limits of the filters being planned, each until its window is reached. */
     private final IdentityHashMap<Relation.Window, RankLimit> rankLimits = new IdentityHashMap<>();
 
+    /** Likewise, each until its join is reached. */
+    private final IdentityHashMap<Relation.Join, NearestPairs> nearestPairs = new IdentityHashMap<>();
     /** The rows of a stored result that the query needs. */
     private long resultRowLimit = Relation.Sort.NO_LIMIT;
 
@@ -86,6 +89,10 @@ public final class StagePlanner {
      */
     List<Fragment> plan(Relation relation, Set<Column> groupingKeys) {
         List<Column> columns = relation.getColumns();
+        NearestPairs pairs = NearestPairs.match(relation, estimator, stages.getOptions());
+        if (pairs != null && pairs.prefersIndex(estimator, stages.getOptions())) {
+            nearestPairs.put(pairs.join(), pairs);
+        }
         return mapBranches(planOperator(relation, groupingKeys), branch -> branch.select(columns));
     }
 
@@ -181,8 +188,12 @@ public final class StagePlanner {
     private List<Fragment> planJoin(Relation.Join join, Set<Column> groupingKeys) {
         Set<Column> inputKeys = new HashSet<>(groupingKeys);
         JoinCondition.analyze(join).keys().forEach(key -> Scalars.collectColumns(key.conjunct(), inputKeys));
+        NearestPairs pairs = nearestPairs.remove(join);
         JoinInputs inputs = new JoinInputs(join, plan(join.left(), inputKeys), plan(join.right(), inputKeys));
-        return new JoinPlanner(estimator, stages, chunkMaps).planJoin(inputs, groupingKeys);
+        JoinPlanner planner = new JoinPlanner(estimator, stages, chunkMaps);
+        return pairs == null
+                ? planner.planJoin(inputs, groupingKeys)
+                : planner.joinNearest(pairs.left() == join.left() ? inputs : inputs.swap(), pairs);
     }
 
     private Fragment planScan(Relation.Scan scan) {

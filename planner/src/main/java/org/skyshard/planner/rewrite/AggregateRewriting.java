@@ -12,6 +12,7 @@ import org.skyshard.plan.Function;
 import org.skyshard.plan.JoinType;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.api.PlannerOptions;
+import org.skyshard.planner.api.PlanningContext;
 import org.skyshard.planner.logical.Aggregation;
 import org.skyshard.planner.logical.ChunkLocality;
 import org.skyshard.planner.logical.ColumnOrigin;
@@ -24,19 +25,15 @@ import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
-import org.skyshard.planner.scalar.Types;
 
 /** Rewrites the aggregates whose state would not fit one node, and answers plain counts from table statistics. */
 final class AggregateRewriting {
-    /** The factor by which one histogram pass reduces the values that a percentile retains. */
-    private static final double REFINEMENT_FACTOR = 2_000;
-    /** The assumed size of the largest group relative to the mean. */
-    private static final double GROUP_SKEW = 10;
-
     private final Estimator estimator;
     private final PlannerOptions options;
+    private final PercentileRefinement percentiles;
 
-    AggregateRewriting(Estimator estimator, PlannerOptions options) {
+    AggregateRewriting(Estimator estimator, PlannerOptions options, PlanningContext context) {
+        this.percentiles = new PercentileRefinement(estimator, options, context);
         this.estimator = estimator;
         this.options = options;
     }
@@ -77,7 +74,7 @@ final class AggregateRewriting {
         callsByArguments.values().removeIf(Map::isEmpty);
         Relation source = callsByArguments.size() > 1 ? Determinism.makeRepeatable(input) : input;
         List<Relation> parts = new ArrayList<>();
-        callsByArguments.forEach((arguments, calls) -> parts.add(refinePercentiles(expandDeviations(
+        callsByArguments.forEach((arguments, calls) -> parts.add(percentiles.refinePercentiles(expandDeviations(
                 arguments.isEmpty()
                         ? new Relation.Aggregate(source, aggregate.keys(), calls)
                         : aggregateDistinct(source, aggregate.keys(), arguments, calls)))));
@@ -171,13 +168,13 @@ final class AggregateRewriting {
         return new Relation.Aggregate(values, keys, outerCalls);
     }
 
-    /** Computes MAD of large groups as two medians, which {@link #refinePercentiles} can distribute. */
+    /** Computes MAD of large groups as two medians, which {@link PercentileRefinement} can distribute. */
     private Relation.Aggregate expandDeviations(Relation.Aggregate aggregate) {
         Map<Column, Aggregation> medians = new LinkedHashMap<>();
         Map<Column, Aggregation> calls = Relations.mapValues(aggregate.calls(), call -> {
             if (call.function() != AggregateFunction.MAD
                     || call.distinct()
-                    || estimateLargestGroup(aggregate) <= options.percentileRows()) {
+                    || percentiles.estimateLargestGroup(aggregate) <= options.percentileRows()) {
                 return call;
             }
             Column median = new Column(ValueType.DOUBLE);
@@ -193,55 +190,13 @@ final class AggregateRewriting {
             return aggregate;
         }
         Relation source = Determinism.makeRepeatable(aggregate.input());
-        Relation centers = refinePercentiles(new Relation.Aggregate(source, aggregate.keys(), medians));
+        Relation centers = percentiles.refinePercentiles(new Relation.Aggregate(source, aggregate.keys(), medians));
         return new Relation.Aggregate(joinOnKeys(source, centers, aggregate.keys()), aggregate.keys(), calls);
     }
 
     private static Aggregation createMedian(Scalar value, Scalar filter) {
         return new Aggregation(
                 AggregateFunction.PERCENTILE_CONT, ValueType.DOUBLE, List.of(value), false, filter, 0.5, false);
-    }
-
-    private double estimateLargestGroup(Relation.Aggregate aggregate) {
-        return estimator.estimateRows(aggregate.input()) * Math.min(1, GROUP_SKEW / estimator.estimateRows(aggregate));
-    }
-
-    /** Precedes the aggregate by histogram passes, each of which narrows the bounds that enclose each percentile. */
-    private Relation refinePercentiles(Relation.Aggregate aggregate) {
-        Map<Column, Aggregation> percentiles = new LinkedHashMap<>(aggregate.calls());
-        percentiles.values().removeIf(call -> !isRefinable(call));
-        double retainedRows = estimateLargestGroup(aggregate);
-        if (percentiles.isEmpty() || retainedRows <= options.percentileRows()) {
-            return aggregate;
-        }
-        Relation source = Determinism.makeRepeatable(aggregate.input());
-        Relation input = source;
-        for (; retainedRows > options.percentileRows(); retainedRows /= REFINEMENT_FACTOR) {
-            Map<Column, Aggregation> bounds = new LinkedHashMap<>();
-            percentiles.replaceAll((_, call) -> {
-                List<Scalar> arguments = new ArrayList<>(call.arguments().subList(0, 1));
-                for (AggregateFunction bound :
-                        List.of(AggregateFunction.PERCENTILE_LOWER_BOUND, AggregateFunction.PERCENTILE_UPPER_BOUND)) {
-                    Column column = new Column(ValueType.DOUBLE);
-                    bounds.put(column, call.withFunction(bound, ValueType.DOUBLE, call.arguments()));
-                    arguments.add(column);
-                }
-                return call.withFunction(call.function(), call.type(), arguments);
-            });
-            input = joinOnKeys(source, new Relation.Aggregate(input, aggregate.keys(), bounds), aggregate.keys());
-        }
-        Map<Column, Aggregation> calls = new LinkedHashMap<>(aggregate.calls());
-        calls.putAll(percentiles);
-        return new Relation.Aggregate(input, aggregate.keys(), calls);
-    }
-
-    /** Histograms take numbers of at most 64 bits. */
-    private static boolean isRefinable(Aggregation call) {
-        if (!call.isPercentile() || call.distinct()) {
-            return false;
-        }
-        ValueType type = call.arguments().getFirst().type();
-        return Types.isNumeric(type) && type != ValueType.DECIMAL;
     }
 
     static Relation joinOnKeys(Relation left, Relation right, List<Column> keys) {

@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.skyshard.planner.api.PlannerOptions;
+import org.skyshard.planner.api.PlanningContext;
 import org.skyshard.planner.logical.ChunkMaps;
 import org.skyshard.planner.logical.Determinism;
 import org.skyshard.planner.logical.Estimator;
@@ -16,11 +17,11 @@ public final class Optimizer {
     private final Estimator estimator;
     private final PlannerOptions options;
     private final ChunkMaps chunkMaps;
-    private final int workerCount;
+    private final PlanningContext context;
     private boolean addedOperators;
 
-    public Optimizer(Estimator estimator, PlannerOptions options, ChunkMaps chunkMaps, int workerCount) {
-        this.workerCount = workerCount;
+    public Optimizer(Estimator estimator, PlannerOptions options, ChunkMaps chunkMaps, PlanningContext context) {
+        this.context = context;
         this.estimator = estimator;
         this.options = options;
         this.chunkMaps = chunkMaps;
@@ -39,8 +40,8 @@ public final class Optimizer {
         relation = ColumnPruning.prune(NullKeySplitting.rewrite(LimitPushdown.rewrite(relation)), required);
         Relation reduced = reduceExchanges(relation);
         relation = addedOperators ? ColumnPruning.prune(reduced, required) : relation;
-        Relation numbered = JoinKeyProjection.rewrite(
-                JoinKeyGuards.rewrite(new DimensionGrouping(estimator, options, workerCount).rewrite(relation)));
+        Relation numbered = JoinKeyProjection.rewrite(JoinKeyGuards.rewrite(
+                new DimensionGrouping(estimator, options, context.getWorkerCount()).rewrite(relation)));
         return Relations.select(numbered == relation ? relation : ColumnPruning.prune(numbered, required), columns);
     }
 
@@ -50,9 +51,9 @@ public final class Optimizer {
         Relation rewritten = switch (relation) {
             case Relation.Filter filter -> new NearestMatch(estimator, options).rewrite(filter);
             case Relation.Aggregate aggregate ->
-                new AggregateRewriting(estimator, options)
+                new AggregateRewriting(estimator, options, context)
                         .rewrite((Relation.Aggregate) new NearestMatch(estimator, options).rewrite(aggregate));
-            case Relation.Window window -> WindowAggregation.rewrite(window, estimator, options);
+            case Relation.Window window -> WindowAggregation.rewrite(window, estimator, options, context);
             case Relation.Join join -> new JoinReduction(estimator, options, chunkMaps).rewrite(join);
             default -> relation;
         };

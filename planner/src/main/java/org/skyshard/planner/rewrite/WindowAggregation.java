@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.skyshard.plan.WindowCalls;
 import org.skyshard.planner.api.PlannerOptions;
+import org.skyshard.planner.api.PlanningContext;
 import org.skyshard.planner.logical.Aggregation;
 import org.skyshard.planner.logical.ChunkLocality;
 import org.skyshard.planner.logical.Determinism;
@@ -28,7 +29,8 @@ final class WindowAggregation {
 
     private WindowAggregation() {}
 
-    static Relation rewrite(Relation.Window window, Estimator estimator, PlannerOptions options) {
+    static Relation rewrite(
+            Relation.Window window, Estimator estimator, PlannerOptions options, PlanningContext context) {
         Relation input = window.input();
         Map<Column, Aggregation> calls = new LinkedHashMap<>();
         window.calls().forEach((column, call) -> {
@@ -58,6 +60,6 @@ final class WindowAggregation {
             return window;
         }
         return AggregateRewriting.joinOnKeys(
-                input, new AggregateRewriting(estimator, options).rewrite(aggregate), aggregate.keys());
+                input, new AggregateRewriting(estimator, options, context).rewrite(aggregate), aggregate.keys());
     }
 }

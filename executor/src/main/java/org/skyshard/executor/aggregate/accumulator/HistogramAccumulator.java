@@ -24,10 +24,11 @@ import org.skyshard.plan.PlanTypes;
  * Percentiles of groups that are too large to collect, in several passes over the input. PERCENTILE_LOWER_BOUND and
  * PERCENTILE_UPPER_BOUND read a histogram of bounded size. A call with the arguments (value, lower bound, upper bound)
  * only counts the values outside those bounds: it narrows them further or, for PERCENTILE_CONT and PERCENTILE_DISC,
- * keeps the distinct values inside and gives the exact result.
+ * keeps the distinct values inside and gives the exact result. A fourth argument is each row's weight.
  */
 final class HistogramAccumulator implements Accumulator {
 
+    private static final int WEIGHT_ARGUMENT = 3;
     private static final int BYTES_PER_GROUP = 256;
     private static final int MINIMUM_MEAN_RUN_LENGTH = 32;
 
@@ -59,9 +60,13 @@ final class HistogramAccumulator implements Accumulator {
             List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
         int count = rows.getCount();
         long[] keys = OrderedKeys.gatherKeys(arguments.getFirst(), rows, valid, lease);
+        if (arguments.size() > WEIGHT_ARGUMENT) {
+            addWeightedRows(keys, arguments, rows, grouping, valid, lease);
+            return;
+        }
         totalCounts.addPositions(grouping, valid);
         if (arguments.size() > 1) {
-            excludeOutsideBounds(keys, arguments, rows, grouping, valid, lease);
+            belowCounts.addPositions(grouping, excludeOutsideBounds(keys, arguments, rows, valid, lease));
         }
         if (!exact
                 && arguments.size() == 1
@@ -134,13 +139,30 @@ final class HistogramAccumulator implements Accumulator {
         }
     }
 
-    private void excludeOutsideBounds(
+    private void addWeightedRows(
             long[] keys,
             List<ColumnVector> arguments,
             InputRows rows,
             Grouping grouping,
             long[] valid,
             ArrayLease lease) {
+        long[] weights = OrderedKeys.gatherKeys(arguments.get(WEIGHT_ARGUMENT), rows, valid, lease);
+        long[] present = valid.clone();
+        long[] below = excludeOutsideBounds(keys, arguments, rows, valid, lease);
+        int[] groupIds = grouping.getGroupIds();
+        for (int i = 0; i < rows.getCount(); i++) {
+            if (Bitmaps.isSet(present, i)) {
+                totalCounts.addCount(groupIds[i], weights[i]);
+                belowCounts.addCount(groupIds[i], Bitmaps.isSet(below, i) ? weights[i] : 0);
+                histogramBytes +=
+                        Bitmaps.isSet(valid, i) ? histograms.get(groupIds[i]).addKey(keys[i], weights[i]) : 0;
+            }
+        }
+    }
+
+    /** Returns the positions that were below the lower bound. */
+    private long[] excludeOutsideBounds(
+            long[] keys, List<ColumnVector> arguments, InputRows rows, long[] valid, ArrayLease lease) {
         int count = rows.getCount();
         double[] values;
         if (type == DataType.REAL || type == DataType.DOUBLE) {
@@ -153,9 +175,10 @@ final class HistogramAccumulator implements Accumulator {
         }
         rows.excludeNulls(arguments.get(1), valid);
         double[] lowerBounds = rows.gatherDoubles(arguments.get(1), lease);
-        belowCounts.addPositions(grouping, ValueKernels.removeLess(values, lowerBounds, count, valid));
+        long[] below = ValueKernels.removeLess(values, lowerBounds, count, valid);
         rows.excludeNulls(arguments.get(2), valid);
         ValueKernels.removeLess(rows.gatherDoubles(arguments.get(2), lease), values, count, valid);
+        return below;
     }
 
     /** The bounds enclose the ranks of both kinds of percentile. */
