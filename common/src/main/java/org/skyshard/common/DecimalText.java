@@ -1,5 +1,7 @@
 package org.skyshard.common;
 
+import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
+import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
 
 /** Parses decimal numbers in linear time. The constructor of BigDecimal takes quadratic time, and cannot be cancelled. */
@@ -7,7 +9,22 @@ public final class DecimalText {
     /** The midpoint of two doubles has at most 768 significant digits. */
     private static final int MAXIMUM_DIGIT_COUNT = 800;
 
+    private static final int MAXIMUM_PLAIN_LENGTH = 40;
+    private static final CharMatcher PLAIN_CHARACTERS =
+            CharMatcher.anyOf("0123456789.+-eE").precomputed();
+
     private DecimalText() {}
+
+    /** Returns the nearest double for a short number without spaces, and NaN for any other text. It is faster than a BigDecimal. */
+    public static double parsePlainDouble(String text) {
+        try {
+            return text.length() <= MAXIMUM_PLAIN_LENGTH && PLAIN_CHARACTERS.matchesAllOf(text)
+                    ? JavaDoubleParser.parseDouble(text)
+                    : Double.NaN;
+        } catch (NumberFormatException _) {
+            return Double.NaN;
+        }
+    }
 
     /**
      * As {@link BigDecimal#BigDecimal(String)}, but one digit replaces all after the first 800 significant ones. It is 0 only if they

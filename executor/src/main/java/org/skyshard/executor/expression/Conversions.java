@@ -6,6 +6,7 @@ import org.skyshard.executor.expression.graph.ConstantNode;
 import org.skyshard.executor.expression.graph.Node;
 import org.skyshard.executor.kernel.numeric.Casts;
 import org.skyshard.plan.Function;
+import org.skyshard.plan.FunctionRegistry;
 
 /** Builds and removes CAST nodes. */
 public final class Conversions {
@@ -37,7 +38,16 @@ public final class Conversions {
         if (isInt(target) && source.type != DataType.SMALLINT && (isFloating(source.type) || isInt(source.type))) {
             source = createCast(source, DataType.BIGINT);
         }
-        return value.graph.applyOperation(Function.CAST, Casts.create(source.type, target), source);
+        // Only BIGINT has a loop for each of these, and converts exactly.
+        if (value.type == DataType.BOOLEAN
+                ? isInt(target) || isFloating(target)
+                : isInt(value.type) && (target == DataType.REAL || target == DataType.DECIMAL)) {
+            source = createCast(value, DataType.BIGINT);
+        }
+        return value.graph.applyOperation(
+                Function.CAST,
+                Casts.create(source.type, target).withCanFail(FunctionRegistry.canCastFail(value.type, target)),
+                source);
     }
 
     /** Returns the value in the type in which arithmetic treats it. */

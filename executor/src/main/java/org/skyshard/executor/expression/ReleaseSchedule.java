@@ -30,6 +30,9 @@ public final class ReleaseSchedule {
     /** The bytes for each row that a view is assumed to need if it computes any string. */
     private static final int MINIMUM_TEXT_BYTES = 256;
 
+    /** A view with more nodes would need small batches if all could keep their vectors, and its time would grow quadratically. */
+    private static final int MAXIMUM_RETAINED_NODE_COUNT = 512;
+
     /** Arithmetic is fused after this many rows, so that a small query never waits for a generated class. */
     private static final int FUSION_ROW_COUNT = 1 << 16;
 
@@ -58,6 +61,7 @@ public final class ReleaseSchedule {
         ArrayDeque<Node> pending = new ArrayDeque<>();
         retainedVectors.clear();
         largestViewCounts.clear();
+        views.forEach(view -> view.getGraph().releasesPartialArguments = false);
         for (int index = views.size() - 1; index >= 0; index--) {
             RowView view = views.get(index);
             for (Node conjunct : view.conjuncts) {
@@ -67,6 +71,7 @@ public final class ReleaseSchedule {
                 addRoot(column, pending);
             }
 
+            int firstNodeIndex = liveNodes.size();
             int releasedCount = 0;
             long textBytes = 0;
             for (Node node = pending.poll(); node != null; node = pending.poll()) {
@@ -94,6 +99,11 @@ public final class ReleaseSchedule {
                 }
             }
             endIndexes[index] = releasedNodes.size();
+            if (releasedCount > MAXIMUM_RETAINED_NODE_COUNT) {
+                view.getGraph().releasesPartialArguments = true;
+                releasedCount = Math.min(
+                        releasedCount, countSimultaneousVectors(liveNodes.subList(firstNodeIndex, liveNodes.size())));
+            }
             // A growing string buffer needs four times its final size, in vectors of 8 bytes.
             int textCount = (int) Math.min(textBytes / 2, MAXIMUM_TEXT_VECTOR_COUNT);
             largestViewCounts.merge(view.getGraph(), releasedCount + textCount, Math::max);
@@ -103,6 +113,29 @@ public final class ReleaseSchedule {
         if (views.size() > 1) {
             SiblingTests.groupTests(liveNodes);
         }
+    }
+
+    /** Counts the shared nodes, and the inputs along one path, since all others are released by the node that reads them. */
+    private static int countSimultaneousVectors(List<Node> nodes) {
+        IdentityHashMap<Node, Integer> pathCounts = new IdentityHashMap<>();
+        return (int) nodes.stream().filter(node -> node.referenceCount > 1).count()
+                + nodes.stream()
+                        .mapToInt(node -> countPathInputs(node, pathCounts))
+                        .max()
+                        .orElse(0);
+    }
+
+    private static int countPathInputs(Node node, IdentityHashMap<Node, Integer> pathCounts) {
+        Integer count = pathCounts.get(node);
+        if (count == null) {
+            int largestCount = 0;
+            for (Node input : node.inputs) {
+                largestCount = Math.max(largestCount, countPathInputs(input, pathCounts));
+            }
+            count = node.inputs.length + largestCount;
+            pathCounts.put(node, count);
+        }
+        return count;
     }
 
     /** Estimates how many vectors of the graph exist at once: the columns and constants of all views, and the nodes of one. */

@@ -34,6 +34,9 @@ public final class ExpressionGraph {
     /** Has the {@link Node#releaseIndex} of each node that may hold arrays, so that releasing loads no other node into the cache. */
     public final BitSet computedNodes = new BitSet();
 
+    /** Whether a node that is defined only at some rows also releases its private arguments, which a later request computes again. */
+    public boolean releasesPartialArguments;
+
     /** For one node's use between evaluating its arguments and returning. */
     final RowSelection scratchRows = new RowSelection();
 

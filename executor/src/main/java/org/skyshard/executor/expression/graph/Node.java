@@ -153,6 +153,9 @@ public abstract class Node {
             }
         } else {
             getDefinedRows().setBitmap(required.getBitmap(), graph.getRowCount());
+            if (graph.releasesPartialArguments) {
+                releasePrivateArguments();
+            }
         }
         if (unitedRows != null) {
             graph.pool.releaseSelection(unitedRows);

@@ -3,6 +3,7 @@ package org.skyshard.executor.kernel.numeric;
 import static org.skyshard.executor.kernel.Operation.SCALAR_NANOS;
 import static org.skyshard.executor.kernel.Operation.SIMD_NANOS;
 
+import com.google.common.primitives.Longs;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -12,6 +13,7 @@ import org.skyshard.common.DecimalText;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
@@ -65,7 +67,21 @@ public final class Casts {
         if ((fromInt || source == DataType.BIGINT) && target == DataType.VARCHAR) {
             return new Operation(new IntegerTextKernel(), target, Operation.CALL_NANOS);
         }
-        return RowKernels.createFunction(target, values -> convertValue(values[0], source, target));
+        if (source == DataType.BOOLEAN && target == DataType.BIGINT) {
+            return new Operation(Casts::convertBooleansToLongs, target, SCALAR_NANOS);
+        }
+        if (source == DataType.BIGINT && target == DataType.REAL) {
+            return new Operation(Casts::convertLongsToFloats, target, SCALAR_NANOS);
+        }
+        if (source == DataType.BIGINT && target == DataType.DECIMAL) {
+            return new Operation(DecimalKernels::convertLongs, target, SCALAR_NANOS);
+        }
+        Operation exact = RowKernels.createFunction(target, values -> convertValue(values[0], source, target));
+        if (source == DataType.DECIMAL && (target == DataType.DOUBLE || target == DataType.BIGINT)) {
+            return DecimalKernels.createCast(
+                    target == DataType.DOUBLE ? Casts::convertIntegersToDoubles : Casts::copyLongs, exact);
+        }
+        return exact;
     }
 
     static BigInteger toBigInteger(Object integer) {
@@ -103,6 +119,12 @@ public final class Casts {
     }
 
     private static Object convertToFloating(Object input, DataType target) {
+        if (target == DataType.DOUBLE && input instanceof String text) {
+            double value = DecimalText.parsePlainDouble(text);
+            if (value != 0 && Double.isFinite(value)) {
+                return value;
+            }
+        }
         Number number = input instanceof String text ? ValueText.parseFloating(text) : (Number) input;
         double result = target == DataType.REAL ? number.floatValue() : number.doubleValue();
         if (Double.isInfinite(result) && number instanceof BigDecimal) {
@@ -112,6 +134,10 @@ public final class Casts {
     }
 
     private static Object convertToInteger(Object input, DataType target) {
+        Long plain = target == DataType.BIGINT && input instanceof String text ? Longs.tryParse(text) : null;
+        if (plain != null) {
+            return plain;
+        }
         BigDecimal number = switch (input) {
             case String text -> DecimalText.parseDecimal(text.strip());
             case Float _, Double _ -> new BigDecimal(((Number) input).doubleValue());
@@ -156,6 +182,32 @@ public final class Casts {
         int[] results = output.getInts(rowCount);
         System.arraycopy(column.values(), 0, results, 0, rowCount);
         return new IntColumn(results, column.nulls());
+    }
+
+    private static ColumnVector copyLongs(ColumnVector[] arguments, int rowCount, VectorBuffer output) {
+        LongColumn column = (LongColumn) arguments[0];
+        long[] results = output.getLongs(rowCount);
+        System.arraycopy(column.values(), 0, results, 0, rowCount);
+        return new LongColumn(results, column.nulls());
+    }
+
+    private static ColumnVector convertBooleansToLongs(ColumnVector[] arguments, int rowCount, VectorBuffer output) {
+        BooleanColumn column = (BooleanColumn) arguments[0];
+        long[] results = output.getLongs(rowCount);
+        for (int row = 0; row < rowCount; row++) {
+            results[row] = (column.values()[row >>> 6] >>> row) & 1;
+        }
+        return new LongColumn(
+                results, column.nulls() == null ? null : column.nulls().clone());
+    }
+
+    private static ColumnVector convertLongsToFloats(ColumnVector[] arguments, int rowCount, VectorBuffer output) {
+        LongColumn column = (LongColumn) arguments[0];
+        float[] results = output.getFloats(rowCount);
+        for (int row = 0; row < rowCount; row++) {
+            results[row] = column.isNull(row) ? Float.NaN : (float) column.values()[row];
+        }
+        return new FloatColumn(results);
     }
 
     static ColumnVector convertIntsToLongs(ColumnVector[] arguments, int rowCount, VectorBuffer output) {

@@ -47,7 +47,9 @@ public final class IntegerKernels {
     private static Operation createKernel(Function function, DataType type) {
         Operation exact = createExact(function, type);
         if (type == DataType.DECIMAL) {
-            return exact;
+            return function == Function.ADD || function == Function.SUBTRACT || function == Function.MULTIPLY
+                    ? DecimalKernels.createArithmetic(function, exact)
+                    : exact;
         }
         return switch (function) {
             case ADD -> createLong(2 * SIMD_NANOS, exact, IntegerKernels::add);
