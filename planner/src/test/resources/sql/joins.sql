@@ -143,3 +143,13 @@ SELECT b, B FROM (VALUES (20, 5), (21, 6)) w (B, weight) FULL JOIN (VALUES (1, 1
 SELECT a.object_id, b.object_id FROM object a JOIN object b ON a.object_id <> b.object_id QUALIFY RANK() OVER (PARTITION BY a.object_id ORDER BY 3600 * DISTANCE(a.ra, a.dec, b.ra, b.dec)) = 5
 SELECT a.object_id, MIN(DISTANCE(a.ra, a.dec, e.ra, e.dec)) FROM object a JOIN external e ON e.magnitude > 19.5 - a.flags AND MOD(e.source_id, 5) = MOD(a.flags, 5) GROUP BY a.object_id
 SELECT t.name, COUNT(*) FROM (SELECT t.name, RANK() OVER (PARTITION BY t.name ORDER BY DISTANCE(t.ra, t.dec, e.ra, e.dec)) AS r FROM TAP_UPLOAD.targets t, external e) t WHERE r <= 3 GROUP BY t.name
+-- Counts over inequalities.
+SELECT COUNT(*) FROM object a JOIN object b ON a.tract <= b.tract
+SELECT a.object_id, COUNT(*) FROM object a JOIN detection b ON b.flux > a.flux GROUP BY a.object_id
+SELECT b.tract, COUNT(*), COUNT(a.flux) FROM object a JOIN object b ON a.class = b.class AND a.flux < b.flux GROUP BY b.tract
+SELECT a.object_id, COUNT(b.object_id) FROM object a LEFT JOIN object b ON a.class IS NOT DISTINCT FROM b.class AND b.flags > a.tract AND b.flags < a.flags GROUP BY a.object_id
+SELECT a.object_id, COUNT(*) FROM object a JOIN object b ON b.flags BETWEEN a.tract AND a.flags GROUP BY a.object_id
+SELECT a.object_id, COUNT(*) FROM object a JOIN object b ON b.flags >= a.tract AND b.flags < a.flags GROUP BY a.object_id
+SELECT a.object_id, COUNT(*) FROM object a LEFT JOIN object b ON b.flags > a.tract GROUP BY a.object_id
+SELECT a.object_id, (SELECT COUNT(*) FROM object b WHERE b.class >= a.class) FROM object a
+SELECT COUNT(*) FROM object a JOIN object b ON a.flux < b.flux WHERE a.flux > 1e6

@@ -188,6 +188,19 @@ class PlanShapeTest implements PlanningContext {
         assertThat(text.contains("DENSE_RANK")).as(text).isEqualTo(expectedNumbering);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT COUNT(*) FROM object a JOIN object b ON a.flux < b.flux",
+                "SELECT a.object_id, COUNT(b.ra) FROM object a LEFT JOIN object b ON a.class = b.class AND b.ra BETWEEN a.ra AND a.ra + 1 GROUP BY 1",
+                "SELECT (SELECT COUNT(*) FROM object b WHERE b.flux > a.flux) FROM object a"
+            })
+    void countsThePairsOfAnInequalityWithoutProducingThem(String sql) {
+        assertThat(describePlan(new Planner().plan(sql, this).plan()))
+                .contains("Window")
+                .doesNotContain("interval index");
+    }
+
     /** The count is that of the passes if the rows do not fit. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """

@@ -16,6 +16,7 @@ import org.skyshard.plan.NeighborJoin;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stages;
+import org.skyshard.plan.ValueType;
 import org.skyshard.planner.logical.DistanceCondition;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.IntervalCondition;
@@ -24,6 +25,7 @@ import org.skyshard.planner.logical.NearestPairs;
 import org.skyshard.planner.logical.Nullability;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.ExpressionCodec;
@@ -150,10 +152,28 @@ record JoinInputs(Relation.Join join, JoinCondition condition, List<Fragment> le
         if (usesRadius && distance.exact()) {
             residual.remove(condition.distanceConjunct());
         }
+        leftInput = computeGeometry(leftInput, distance.first(), leftComputed, residual);
+        rightInput = computeGeometry(rightInput, distance.second(), rightComputed, residual);
         if (!residual.isEmpty()) {
             message.setCondition(encodeCondition(residual, leftInput, rightInput));
         }
         return createFragment(leftInput.createParent().setNeighborJoin(message), leftInput, rightInput, distribution);
+    }
+
+    /** If the position is the center of a geometry's text, makes {@code conjuncts} use columns with that text and its circle. */
+    private static Fragment computeGeometry(
+            Fragment input, DistanceCondition.Position position, Map<Scalar, Column> computed, List<Scalar> conjuncts) {
+        Call center = Scalars.matchCall(position.ra(), Function.BOUNDING_RA);
+        if (center == null) {
+            return input;
+        }
+        Scalar text = center.getArgument(0);
+        List<Scalar> values = Stream.of(text, Call.of(Function.BOUNDING_RADIUS, ValueType.DOUBLE, text))
+                .filter(value -> !computed.containsKey(value))
+                .toList();
+        Fragment extended = input.compute(values, computed);
+        conjuncts.replaceAll(conjunct -> Scalars.substitute(conjunct, computed));
+        return extended;
     }
 
     /** Returns a term over each input, whose sum is {@code radius}; nothing if the search must or should use the radius's maximum. */

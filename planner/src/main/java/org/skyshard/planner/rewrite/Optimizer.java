@@ -50,9 +50,7 @@ public final class Optimizer {
         Relation relation = Relations.mapInputs(original, this::reduceExchanges);
         Relation rewritten = switch (relation) {
             case Relation.Filter filter -> new NearestMatch(estimator, options).rewrite(filter);
-            case Relation.Aggregate aggregate ->
-                new AggregateRewriting(estimator, options, context)
-                        .rewrite((Relation.Aggregate) new NearestMatch(estimator, options).rewrite(aggregate));
+            case Relation.Aggregate aggregate -> rewriteAggregate(aggregate);
             case Relation.Window window -> WindowAggregation.rewrite(window, estimator, options, context);
             case Relation.Join join -> new JoinReduction(estimator, options, chunkMaps).rewrite(join);
             default -> relation;
@@ -62,5 +60,13 @@ public final class Optimizer {
             Relations.checkSize(rewritten);
         }
         return rewritten;
+    }
+
+    private Relation rewriteAggregate(Relation.Aggregate aggregate) {
+        Relation counts = new InequalityCounts(estimator, options).rewrite(aggregate);
+        return counts != aggregate
+                ? counts
+                : new AggregateRewriting(estimator, options, context)
+                        .rewrite((Relation.Aggregate) new NearestMatch(estimator, options).rewrite(aggregate));
     }
 }
