@@ -228,8 +228,8 @@ The list omits limits that refuse a query, sizes of vector lanes and of file enc
 | `DisjunctiveJoins.MAXIMUM_OPERATOR_COUNT` | `200` | 8 | in-process |  |
 | `Decorrelator.MAXIMUM_REPEATED_OPERATORS` | `24` | 3 | in-process |  |
 | `LimitPushdown.MAXIMUM_ROWS` | `1_000_000` | 8 | in-process |  |
-| `NearestMatch.MAXIMUM_MATCH_COUNT` | `10_000` | 2 | in-process |  |
-| `NearestMatch.MAXIMUM_KEY_COUNT` | `100` | 10 | in-process |  |
+| `NearestPairs.MAXIMUM_MATCH_COUNT` | `10_000` | 2 | in-process |  |
+| `NearestPairs.MAXIMUM_KEY_COUNT` | `100` | 10 | in-process |  |
 | `WindowAggregation.MINIMUM_ROW_COUNT` | `200_000` |  | in-process |  |
 | `WindowAggregation.MINIMUM_ROWS_PER_PARTITION` | `16` | 4 | in-process |  |
 | **Indexes, lookups and pruning** | | | | |

@@ -41,11 +41,22 @@ class KnownIssuesTest {
 
     /** The query has about 10^12 pairs, so no machine enumerates them within the limit. */
     @Test
-    @ExpectedToFail(value = "K21", withExceptions = AssertionError.class)
     void countsOverAnInequalityWithoutEnumeratingThePairs() throws IOException {
         startCluster(1, Map.of("query.sync_time_limit", "10s"));
         generateRelease(30_000);
         assertAnswered("SELECT COUNT(*) FROM detection AS a JOIN detection AS b ON a.mjd < b.mjd", "time_limit");
+    }
+
+    /** The query has about 10^11 pairs, and its candidates exceed the size that the workers index. */
+    @Test
+    @ExpectedToFail(value = "K21", withExceptions = AssertionError.class)
+    void findsDistantMatchesInALargeTableWithoutEnumeratingThePairs() throws IOException {
+        startCluster(1, Map.of("query.sync_time_limit", "10s", "planner.exchange_bytes", "1m"));
+        generateRelease(30_000);
+        assertAnswered(
+                "SELECT MAX(d) FROM (SELECT MIN(DISTANCE(a.ra, a.dec, b.ra, b.dec)) AS d FROM detection AS a, detection AS b"
+                        + " WHERE a.dec > 20 AND b.dec < -20 GROUP BY a.detection_id) AS t",
+                "time_limit");
     }
 
     @Test

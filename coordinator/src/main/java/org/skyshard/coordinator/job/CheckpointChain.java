@@ -4,9 +4,12 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
@@ -27,19 +30,26 @@ record CheckpointChain(List<Link> links) {
     private static final int MINIMUM_SEGMENT_BYTES = 64 << 10;
 
     /** The partials of one file that are still accepted, by their index in that file. */
-    record Link(FileReferenceMessage file, Map<Integer, Partial> partialsByIndex) {}
+    record Link(
+            FileReferenceMessage file, Map<Integer, Partial> partialsByIndex, Map<Integer, Integer> stageIdsByIndex) {}
 
     /**
      * Returns the links that are worth keeping for {@code snapshot}, and whose holders are all eligible. An unchanged partial must
-     * be the same object.
+     * be the same object. One that a new plan has in another stage is written again.
      */
     CheckpointChain retainLinks(ExecutionSnapshot snapshot, Predicate<String> isEligibleHolder) {
-        Set<Partial> accepted = Sets.newIdentityHashSet();
-        accepted.addAll(listPartials(snapshot));
+        IdentityHashMap<Partial, Integer> stageIds = new IdentityHashMap<>();
+        forEachPartial(snapshot, stageIds::put);
         return new CheckpointChain(links.stream()
                 .filter(link -> link.file().getHolderIdsList().stream().allMatch(isEligibleHolder))
                 .map(link -> new Link(
-                        link.file(), Map.copyOf(Maps.filterValues(link.partialsByIndex(), accepted::contains))))
+                        link.file(),
+                        Map.copyOf(Maps.filterEntries(
+                                link.partialsByIndex(),
+                                entry -> Objects.equals(
+                                        stageIds.get(entry.getValue()),
+                                        link.stageIdsByIndex().get(entry.getKey())))),
+                        link.stageIdsByIndex()))
                 .filter(link -> link.partialsByIndex().values().stream()
                                 .mapToLong(Partial::getSerializedSize)
                                 .sum()
@@ -70,9 +80,14 @@ record CheckpointChain(List<Link> links) {
 
     CheckpointChain appendFile(FileReferenceMessage file, Checkpoint contents) {
         Map<Integer, Partial> partialsByIndex = new HashMap<>();
-        listPartials(contents.getSnapshot()).forEach(partial -> partialsByIndex.put(partialsByIndex.size(), partial));
-        return new CheckpointChain(Stream.concat(links.stream(), Stream.of(new Link(file, partialsByIndex)))
-                .toList());
+        Map<Integer, Integer> stageIdsByIndex = new HashMap<>();
+        forEachPartial(contents.getSnapshot(), (partial, stageId) -> {
+            stageIdsByIndex.put(partialsByIndex.size(), stageId);
+            partialsByIndex.put(partialsByIndex.size(), partial);
+        });
+        return new CheckpointChain(
+                Stream.concat(links.stream(), Stream.of(new Link(file, partialsByIndex, stageIdsByIndex)))
+                        .toList());
     }
 
     List<FileReferenceMessage> listFiles() {
@@ -92,9 +107,11 @@ record CheckpointChain(List<Link> links) {
         }
     }
 
-    private static List<Partial> listPartials(ExecutionSnapshot snapshot) {
-        return snapshot.getStagesList().stream()
-                .flatMap(stage -> stage.getPartialsList().stream())
-                .toList();
+    private static void forEachPartial(ExecutionSnapshot snapshot, ObjIntConsumer<Partial> action) {
+        for (int stageId = 0; stageId < snapshot.getStagesCount(); stageId++) {
+            for (Partial partial : snapshot.getStages(stageId).getPartialsList()) {
+                action.accept(partial, stageId);
+            }
+        }
     }
 }

@@ -3,7 +3,6 @@ package org.skyshard.coordinator.job;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -82,9 +81,6 @@ final class Checkpointer {
     private final AtomicLong fileSequence;
 
     private volatile CheckpointChain chain = CheckpointChain.EMPTY;
-    /** The plan whose stage IDs the chain's files use. */
-    private volatile @Nullable QueryPlan chainPlan;
-
     private volatile boolean writing;
     private volatile long savedVersion;
     private volatile long savedUnitCount = -1;
@@ -118,7 +114,6 @@ final class Checkpointer {
         CheckpointChain restored = CheckpointChain.EMPTY.appendFile(record.getCheckpoint(), latest);
         chain = restored;
         QueryPlan plan = parsePlan(latest);
-        chainPlan = plan;
         if (plan == null || plan.getFormatVersion() != PlanTypes.FORMAT_VERSION) {
             LOG.warn(
                     "job {} starts again, since its checkpoint is unreadable or has another format version",
@@ -229,10 +224,6 @@ final class Checkpointer {
     }
 
     private void writeCheckpoint(SavedState state, boolean progressed) {
-        if (!Objects.equals(state.plan(), chainPlan)) {
-            chain = CheckpointChain.EMPTY;
-            chainPlan = state.plan();
-        }
         CheckpointChain retained =
                 chain.retainLinks(state.snapshot(), storage.catalog().createReplicaPolicy()::isEligible);
         Checkpoint checkpoint = retained.encodeSnapshot(state.snapshot())

@@ -29,4 +29,21 @@ class CheckpointChainTest {
         assertThat(checkpoint.getSegmentsList()).isEmpty();
         assertThat(checkpoint.getSnapshot()).isEqualTo(snapshot);
     }
+
+    @Test
+    void writesPartialsAgainThatANewPlanHasInAnotherStage() {
+        ExecutionSnapshot snapshot = ExecutionSnapshot.newBuilder()
+                .addStages(ExecutionSnapshot.StageSnapshot.newBuilder()
+                        .addPartials(Partial.newBuilder().setName("x".repeat(100_000))))
+                .build();
+        CheckpointChain chain = CheckpointChain.EMPTY.appendFile(
+                FileReferenceMessage.getDefaultInstance(),
+                Checkpoint.newBuilder().setSnapshot(snapshot).build());
+        ExecutionSnapshot revised = snapshot.toBuilder()
+                .addStages(0, ExecutionSnapshot.StageSnapshot.getDefaultInstance())
+                .build();
+
+        assertThat(chain.retainLinks(snapshot, _ -> true).listFiles()).hasSize(1);
+        assertThat(chain.retainLinks(revised, _ -> true).listFiles()).isEmpty();
+    }
 }

@@ -77,6 +77,24 @@ class ArithmeticFusionTest {
         assertThat(fusedCount).isGreaterThan(20);
     }
 
+    @Test
+    void needsFewVectorsForAWideExpression() {
+        ExpressionGraph graph = new ExpressionGraph(new BufferPool());
+        List<Node> terms = new ArrayList<>();
+        for (int factor = 2; factor < 2 + 4096; factor++) {
+            terms.add(Arithmetic.create(
+                    Function.MULTIPLY,
+                    graph.getInputNode(0, DataType.DOUBLE),
+                    graph.getConstant(DataType.DOUBLE, (double) factor)));
+        }
+        while (terms.size() > 1) {
+            terms.add(Arithmetic.create(Function.ADD, terms.removeFirst(), terms.removeFirst()));
+        }
+        RowView view = new RowView(graph.getConstant(DataType.BOOLEAN, true), terms);
+
+        assertThat(new ReleaseSchedule(List.of(view)).getVectorCount(graph)).isLessThan(100);
+    }
+
     private static Term createTerm(List<Term> terms, Random random) {
         Term[] operands = {terms.get(random.nextInt(terms.size())), terms.get(random.nextInt(terms.size()))};
         Function function = FUNCTIONS.get(random.nextInt(FUNCTIONS.size()));

@@ -67,7 +67,8 @@ record InequalityCounts(Estimator estimator, PlannerOptions options) {
             return aggregate;
         }
         values.keySet().retainAll(aggregate.keys());
-        Relation.Join swapped = new Relation.Join(written.type(), written.right(), written.left(), written.condition());
+        Relation.Join swapped = new Relation.Join(
+                written.type(), /* left= */ written.right(), /* right= */ written.left(), written.condition());
         for (Relation.Join join : written.type() == JoinType.INNER ? List.of(written, swapped) : List.of(written)) {
             JoinCondition condition = JoinCondition.analyze(join);
             List<Bound> bounds = findBounds(join, condition);
