@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.plan.KeptRows;
@@ -48,6 +49,9 @@ final class AdaptivePlanner implements Replanner {
     private final PlannerOptions options;
     private final PlanningContext context;
     private final ChunkMaps chunkMaps;
+    /** Adds what only the binder knows, such as the models that each stage needs. */
+    private final UnaryOperator<QueryPlan> annotation;
+
     private final Map<String, Long> rowCountsByTable = new HashMap<>();
     private List<ReusableRows> candidates = List.of();
 
@@ -56,7 +60,9 @@ final class AdaptivePlanner implements Replanner {
             List<Column> columns,
             PlannerOptions options,
             PlanningContext context,
-            ChunkMaps chunkMaps) {
+            ChunkMaps chunkMaps,
+            UnaryOperator<QueryPlan> annotation) {
+        this.annotation = annotation;
         this.root = Optimizer.pushPredicates(bound);
         this.columns = columns;
         this.options = options;
@@ -206,7 +212,7 @@ final class AdaptivePlanner implements Replanner {
                 keptBytes += isUseless ? Double.POSITIVE_INFINITY : bytes;
             }
         }
-        return new Result(stages.createPlan(relation), unpartitionedRowCount, keptBytes);
+        return new Result(annotation.apply(stages.createPlan(relation)), unpartitionedRowCount, keptBytes);
     }
 
     private Relation optimizeRelation(Relation relation, List<Column> outputs, Estimator estimator) {

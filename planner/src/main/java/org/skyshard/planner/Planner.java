@@ -88,8 +88,13 @@ public final class Planner {
             var predictions = binder.getPredictions();
             var castSources = binder.getCastSources();
             AdaptivePlanner planner = new AdaptivePlanner(
-                    query.relation(), query.getFieldColumns(), options, context, binder.getChunkMaps(),
-                    plan -> predictions.addStageModels(plan.toBuilder().addAllCastSources(castSources).build()));
+                    query.relation(),
+                    query.getFieldColumns(),
+                    options,
+                    context,
+                    binder.getChunkMaps(),
+                    plan -> predictions.addStageModels(
+                            plan.toBuilder().addAllCastSources(castSources).build()));
             AdaptivePlanner.Result result = planner.createFirstPlan();
             return new PlannedQuery(
                     result.plan(),

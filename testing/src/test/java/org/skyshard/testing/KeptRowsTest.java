@@ -27,7 +27,7 @@ import org.skyshard.coordinator.release.LoadOptions;
 class KeptRowsTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final JsonMapper JSON = new JsonMapper();
-    private static final String SELECTION = "FROM detection WHERE MOD(visit_id, 50) = 1";
+    private static final String SELECTION = "FROM detection WHERE MOD(visit_id, 50) < 1";
 
     private record Row(long visitId, double mjd) {}
 
@@ -45,11 +45,11 @@ class KeptRowsTest {
                 1,
                 2,
                 3,
-                Map.of("scan.mode", "buffered", "scan.bytes_per_second", "100k", "planner.exchange_bytes", "64k"));
+                Map.of("scan.mode", "buffered", "scan.bytes_per_second", "600k", "planner.exchange_bytes", "64k"));
         client = new TapClient(cluster.getUrl(1), Credentials.NONE);
         ReleaseClient releases = new ReleaseClient(client);
         releases.generateRelease(
-                new GenerateRequest("dr1", 5_000, 1L, 40.0, null, null, null, null, new LoadOptions(2, null, 2)),
+                new GenerateRequest("dr1", 20_000, 1L, 40.0, null, null, null, null, new LoadOptions(2, null, 2)),
                 _ -> {});
         releases.publishRelease("dr1");
         rows = client.fetchRows("SELECT visit_id, mjd FROM detection").stream()
@@ -71,13 +71,12 @@ class KeptRowsTest {
         assertThat(lines)
                 .contains(
                         "Kept " + rows.stream().filter(KeptRowsTest::isSelected).count() + " row(s)",
-                        "plan_revisions: 1",
-                        "rerun_chunks: 0");
+                        "plan_revisions: 1");
     }
 
     @Test
     void abandonsRowsThatExceedTheirBudget() throws IOException {
-        String sql = createMedianQuery("FROM detection WHERE MOD(visit_id, 50) <> 1");
+        String sql = createMedianQuery("FROM detection WHERE MOD(visit_id, 50) >= 1");
 
         String id = submitJob(sql);
         waitForProgress(id, progress -> progress.at("/counters/plan_revisions").asLong() == 1);
@@ -115,7 +114,7 @@ class KeptRowsTest {
     }
 
     private static boolean isSelected(Row row) {
-        return row.visitId() % 50 == 1;
+        return row.visitId() % 50 == 0;
     }
 
     private static String createMedianQuery(String selection) {

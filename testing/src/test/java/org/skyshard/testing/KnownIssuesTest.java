@@ -1,5 +1,6 @@
 package org.skyshard.testing;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import java.io.IOException;
@@ -39,12 +40,16 @@ class KnownIssuesTest {
         }
     }
 
-    /** The query has about 10^12 pairs, so no machine enumerates them within the limit. */
+    /** Each query has about 10^12 pairs, so no machine enumerates them within the default time limit. */
     @Test
     void countsOverAnInequalityWithoutEnumeratingThePairs() throws IOException {
-        startCluster(1, Map.of("query.sync_time_limit", "10s"));
+        startCluster(1, Map.of());
         generateRelease(30_000);
-        assertAnswered("SELECT COUNT(*) FROM detection AS a JOIN detection AS b ON a.mjd < b.mjd", "time_limit");
+        long rowCount = fetchCount("SELECT COUNT(*) FROM detection");
+        String sql = "SELECT COUNT(*) FROM detection AS a JOIN detection AS b ON a.mjd %s b.mjd";
+
+        assertThat(fetchCount(sql.formatted("<")) + fetchCount(sql.formatted(">=")))
+                .isEqualTo(rowCount * rowCount);
     }
 
     /** The query has about 10^11 pairs, and its candidates exceed the size that the workers index. */
@@ -76,6 +81,10 @@ class KnownIssuesTest {
         } catch (FileSystemException failure) {
             fail("the export of a valid release failed", failure);
         }
+    }
+
+    private long fetchCount(String sql) {
+        return Long.parseLong(client.fetchRows(sql).getFirst().getFirst());
     }
 
     private void assertAnswered(String sql, String knownMessage) {

@@ -1,10 +1,10 @@
 package org.skyshard.coordinator.query;
 
-import java.util.stream.IntStream;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot.StageSnapshot;
@@ -39,13 +39,14 @@ record PlanRevision(QueryPlan plan, ExecutionSnapshot snapshot) {
             Integer previousId = previousIds.get(id);
             revised.addStages(previousId == null ? StageSnapshot.getDefaultInstance() : snapshot.getStages(previousId));
         }
-        return new PlanRevision(plan.toBuilder().addAllCastSources(previous.getCastSourcesList()).build(), revised.build());
+        return new PlanRevision(plan, revised.build());
     }
 
     /** Returns true if the snapshot has output of a stage that routes rows to chunks. */
     boolean hasRoutedRows() {
         return IntStream.range(0, plan.getStagesCount())
-                .anyMatch(id -> plan.getStages(id).getOutput().hasRouting() && snapshot.getStages(id).getPartialsCount() > 0);
+                .anyMatch(id -> plan.getStages(id).getOutput().hasRouting()
+                        && snapshot.getStages(id).getPartialsCount() > 0);
     }
 
     static List<KeptRows> abandonPendingRows(QueryPlan plan) {

@@ -42,6 +42,9 @@ final class StageGraph {
     /** A join table takes several times the size of its rows, and many queries share the heap. */
     private static final int HEAP_BYTES_PER_ROUTED_BYTE = 64;
 
+    /** The first partials of all workers together use this share of the budget of kept rows. */
+    private static final int PARTIALS_PER_BUDGET = 16;
+
     private static final int MAXIMUM_ROUTED_PARTITIONS_PER_TASK = 16;
 
     /** A consumer's request to a producer costs about as much as merging this many bytes. */
@@ -134,7 +137,7 @@ final class StageGraph {
                                 .setPartitionCount(Math.min(MAXIMUM_UNGROUPED_PARTITIONS, choosePartitionCount((double)
                                         rows.getByteBudget())))
                                 .addAllKeyColumns(branches.getFirst().getIndexes(columns))
-                                .setBudgeted(true)
+                                .setFirstPartialBytes(1 + rows.getByteBudget() / PARTIALS_PER_BUDGET / getWorkerCount())
                                 .build(),
                         columns);
         keptRows.add(rows.toBuilder()

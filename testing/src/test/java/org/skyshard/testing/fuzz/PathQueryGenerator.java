@@ -59,8 +59,10 @@ final class PathQueryGenerator {
                     + " AS d, ROW_NUMBER() OVER (PARTITION BY a.target_id ORDER BY " + DISTANCE
                     + ") AS r FROM target AS a, object AS b) AS p WHERE r <= %1$d",
             "SELECT a.healpix, COUNT(*) FROM object AS a JOIN object AS b ON b.flux < a.flux AND MOD(a.tract, %1$d) = MOD(b.tract, %1$d) GROUP BY a.healpix",
-            "SELECT a.tract, COUNT(b.flux) FROM object AS a LEFT JOIN source AS b ON b.flux >= a.flux AND b.flux < %1$d * a.flux GROUP BY a.tract",
+            "SELECT a.tract, COUNT(b.flux) FROM object AS a LEFT JOIN object AS b ON b.flux >= a.flux AND b.flux < %1$d * a.flux GROUP BY a.tract",
             "SELECT COUNT(*), 1 FROM target AS a JOIN detection AS b ON b.dec BETWEEN a.dec - %1$d AND a.dec",
+            "SELECT a.healpix, MIN(" + DISTANCE
+                    + ") FROM object AS a JOIN object AS b ON a.object_id <> b.object_id AND b.tract > %1$d GROUP BY a.healpix",
             "SELECT COUNT(*), SUM(a.tract * b.detector) FROM object AS a JOIN object AS b ON MOD(a.tract, %1$d0) = b.tract");
 
     /** Conditions that a prefilter can apply by itself, on plans that restrict what it may skip. */

@@ -174,8 +174,11 @@ final class ScanTask {
 
     /** A job stores each gathered partial while the scan goes on, so those start small and grow with the output. */
     private long getPartialByteLimit() {
-        return stage.getOutput().getKind() == StageOutput.Kind.GATHER
-                        || stage.getOutput().getBudgeted()
+        StageOutput output = stage.getOutput();
+        if (output.getFirstPartialBytes() > 0) {
+            return Math.min(Math.max(earlierPartialBytes, output.getFirstPartialBytes()), MAXIMUM_PARTIAL_BYTES);
+        }
+        return output.getKind() == StageOutput.Kind.GATHER
                 ? Math.clamp(earlierPartialBytes / 4, MINIMUM_RESULT_PARTIAL_BYTES, MAXIMUM_PARTIAL_BYTES)
                 : MAXIMUM_PARTIAL_BYTES;
     }
