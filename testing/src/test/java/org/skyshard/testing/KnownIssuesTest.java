@@ -40,10 +40,10 @@ class KnownIssuesTest {
         }
     }
 
-    /** Each query has about 10^12 pairs, so no machine enumerates them within the default time limit. */
+    /** Each query has about 10^12 pairs, so no machine enumerates them within the limit. */
     @Test
     void countsOverAnInequalityWithoutEnumeratingThePairs() throws IOException {
-        startCluster(1, Map.of());
+        startCluster(1, Map.of("query.sync_time_limit", "2m"));
         generateRelease(30_000);
         long rowCount = fetchCount("SELECT COUNT(*) FROM detection");
         String sql = "SELECT COUNT(*) FROM detection AS a JOIN detection AS b ON a.mjd %s b.mjd";

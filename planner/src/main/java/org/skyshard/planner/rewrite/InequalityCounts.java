@@ -45,6 +45,14 @@ record InequalityCounts(Estimator estimator, PlannerOptions options) {
             return comparison == Function.LESS || comparison == Function.LESS_OR_EQUAL;
         }
 
+        /** One bound of a REAL is often computed, and so compared as a DOUBLE. */
+        Bound widenReals() {
+            return value.type() == ValueType.REAL
+                    ? new Bound(
+                            Scalars.cast(value, ValueType.DOUBLE), comparison, Scalars.cast(limit, ValueType.DOUBLE))
+                    : this;
+        }
+
         boolean isStrict() {
             return comparison == Function.LESS || comparison == Function.GREATER;
         }
@@ -118,6 +126,9 @@ record InequalityCounts(Estimator estimator, PlannerOptions options) {
                 return null;
             }
             bounds.add(bound.isUpper() ? 0 : bounds.size(), bound);
+        }
+        if (bounds.size() == 2) {
+            bounds.replaceAll(Bound::widenReals);
         }
         return bounds.size() == 1
                         || (bounds.size() == 2
