@@ -33,3 +33,11 @@ over 517 million rows took 6.7 s on one worker with a 1 GB heap and 4 cores (one
 The first version refused a group that exceeded memory, trusting the planner to choose several passes. `MEDIAN(psf_flux) GROUP BY band` over 102
 million rows was then refused with 1 GB heaps: bands are uneven, and 13 partitions shared the memory. An estimate may decide speed but never
 success, so the external sort was added. It serves DISTINCT too.
+
+## Two passes at any size
+Each histogram narrowed the values by about 2,000, so 2 trillion rows took three passes. A bucket has at most about 2^18 different `REAL` values, and the last
+pass counts distinct values, so one histogram is always enough for that type. For the others, the second pass now groups by value between the bounds, with one group for all
+below and one for all above, and stores the counts. Further histograms read only those, with the count as a weight. Version 0.5.0 would ignore the weight, so the
+old passes remain during a rolling upgrade. Only plan shapes and answers were tested; no input here was large enough to time it.
+
+Groups that turn out small take one pass.
