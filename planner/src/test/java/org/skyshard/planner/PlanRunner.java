@@ -344,6 +344,11 @@ public class PlanRunner implements FragmentContext {
     }
 
     @Override
+    public boolean joinsByChunk(int stageId) {
+        return Stages.hasChunkOutput(plan.getStages(stageId)) && taskChunks.size() % 4 != 0;
+    }
+
+    @Override
     public BatchSource openResultRows(int unit) {
         InMemoryRelease.Table table = release.getTable(Stages.findResultScan(plan.getStages(outputs.size() - 1))
                 .orElseThrow()

@@ -346,6 +346,11 @@ public final class RunningTask implements FragmentContext {
     }
 
     @Override
+    public boolean joinsByChunk(int stageId) {
+        return !request.getInteractive() && request.getInputsOrThrow(stageId).getRouted();
+    }
+
+    @Override
     public ChunkRouter getChunkRouter() {
         return executor.tables.getChunkRouter(request);
     }

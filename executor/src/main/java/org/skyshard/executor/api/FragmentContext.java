@@ -8,6 +8,11 @@ public interface FragmentContext extends ExecutionContext {
     /** Returns true if all units read the same rows of the stage, whose output kind is then GATHER or CHUNK. */
     boolean isGatherOutput(int stageId);
 
+    /** Returns true if the stage has CHUNK output, which is to be joined chunk by chunk. {@link #openInput} then returns a RoutedRowSource. */
+    default boolean joinsByChunk(int stageId) {
+        return false;
+    }
+
     /** Returns the index of a partitioned table's ID column, or of a child table's parent ID column. */
     int getIdColumn(String table);
 

@@ -19,6 +19,7 @@ import org.skyshard.executor.model.LoadedModels;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.output.OutputPartitioner;
 import org.skyshard.executor.output.RangeBoundaries;
+import org.skyshard.executor.output.RoutedRowStore;
 import org.skyshard.executor.output.RoutingOperator;
 import org.skyshard.executor.sort.SharedTopNBound;
 import org.skyshard.executor.spill.MemoryReservation;
@@ -42,6 +43,9 @@ public final class CompiledFragment implements Fragment {
             new MapMaker().weakKeys().makeMap();
     /** Modified only in prepare, which the caller orders before every instance. */
     private final IdentityHashMap<PlanNode, JoinBuild> sharedBuilds = new IdentityHashMap<>(2);
+
+    /** Likewise, by StageInput node. */
+    private final IdentityHashMap<PlanNode, RoutedRowStore> routedRows = new IdentityHashMap<>(2);
 
     private final DimensionCache.Lease models;
 
@@ -87,6 +91,7 @@ public final class CompiledFragment implements Fragment {
     @Override
     public void close() {
         sharedBuilds.values().forEach(JoinBuild::close);
+        routedRows.values().forEach(RoutedRowStore::close);
         models.close();
         if (views != null) {
             views.releaseMemory();
@@ -119,6 +124,11 @@ public final class CompiledFragment implements Fragment {
         return sharedBuilds.get(join);
     }
 
+    @Nullable
+    RoutedRowStore findRoutedRows(PlanNode source) {
+        return routedRows.get(source);
+    }
+
     boolean isLastOperator(PlanNode node) {
         return node.equals(lastOperator);
     }
@@ -133,11 +143,24 @@ public final class CompiledFragment implements Fragment {
             return;
         }
         createSharedBuilds(node.getInputs(0));
-        if (!sharedBuilds.containsKey(node)) {
+        if (!sharedBuilds.containsKey(node) && !tryStoreByChunk(node.getInputs(1))) {
             JoinBuild build = JoinBuild.createShared(node, context, stage);
             sharedBuilds.put(node, build);
             executeSubtree(node.getInputs(1), build);
         }
+    }
+
+    /** Returns true if a join's right input is only routed rows, of which each slice is to read those of its chunk. */
+    private boolean tryStoreByChunk(PlanNode input) {
+        if (input.hasFilter() || input.hasProject()) {
+            return tryStoreByChunk(input.getInputs(0));
+        }
+        int stageId = input.getStageInput().getStage();
+        return input.hasStageInput()
+                && context.joinsByChunk(stageId)
+                && routedRows.computeIfAbsent(
+                                input, _ -> RoutedRowStore.readInput(context, stageId, input.getOutputTypesCount()))
+                        != null;
     }
 
     private @Nullable Batch readRows(PlanNode subtree, int maximumRowCount, long maximumBytes) {

@@ -8,9 +8,11 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.ChunkData;
 import org.skyshard.executor.aggregate.PartialAggregateOperator;
+import org.skyshard.executor.api.FragmentContext;
 import org.skyshard.executor.api.FragmentInstance;
 import org.skyshard.executor.join.JoinBuild;
 import org.skyshard.executor.operator.Operator;
+import org.skyshard.executor.output.RoutedRowStore;
 import org.skyshard.executor.sort.SharedTopNBound;
 import org.skyshard.plan.PlanNode;
 
@@ -110,7 +112,17 @@ public final class CompiledInstance implements FragmentInstance {
 
     /** Runs a pipeline that does not read a slice. */
     public void runPipeline(Pipeline pipeline, int unit) {
-        fragment.getContext().runCancellable(() -> PipelineSources.runPipeline(pipeline, fragment.getContext(), unit));
+        FragmentContext context = fragment.getContext();
+        RoutedRowStore routedRows = fragment.findRoutedRows(pipeline.source());
+        context.runCancellable(() -> {
+            if (routedRows == null) {
+                PipelineSources.runPipeline(pipeline, context, unit);
+            } else {
+                int chunkId = Objects.requireNonNull(currentChunk, "chunk").getChunkId();
+                PipelineSources.pushBatches(routedRows.openChunk(chunkId), context, pipeline.head());
+                pipeline.head().finishUnit();
+            }
+        });
     }
 
     public void beginSlice(ChunkData chunk) {

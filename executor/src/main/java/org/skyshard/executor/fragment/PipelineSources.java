@@ -81,7 +81,7 @@ final class PipelineSources {
                 });
     }
 
-    private static void pushBatches(BatchSource batches, FragmentContext context, Operator head) {
+    static void pushBatches(BatchSource batches, FragmentContext context, Operator head) {
         while (!head.isSatisfied()) {
             context.checkCancelled();
             Batch batch = batches.readBatch();

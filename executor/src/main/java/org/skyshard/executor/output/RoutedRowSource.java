@@ -27,11 +27,10 @@ public final class RoutedRowSource implements BatchSource {
 
     @Override
     public @Nullable Batch readBatch() {
-        Batch batch = partitions.readBatch();
+        Batch batch = readCopies();
         if (batch == null) {
             return null;
         }
-        rowCounter.accept(batch.rowCount());
         ColumnVector copyColumn = batch.columns().getLast();
         int[] rows = new int[batch.rowCount()];
         int count = 0;
@@ -43,6 +42,14 @@ public final class RoutedRowSource implements BatchSource {
         Batch values = new Batch(
                 rows.length, batch.columns().subList(0, batch.columns().size() - 1));
         return count == rows.length ? values : Batches.gather(values, rows, 0, count);
+    }
+
+    /** An alternative to {@link #readBatch} that keeps a row's copy for each of its chunks, and the additional columns. */
+    @Nullable
+    Batch readCopies() {
+        Batch batch = partitions.readBatch();
+        rowCounter.accept(batch == null ? 0 : batch.rowCount());
+        return batch;
     }
 
     private boolean acceptCopy(ColumnVector copyColumn, int row) {

@@ -28,7 +28,8 @@ import org.skyshard.plan.Stages;
 /**
  * The last operator of a stage with CHUNK or CHUNK_GROUP output. It writes a copy of each row for each of its chunks, with
  * an additional column by which {@link RoutedRowSource} removes the copies: the row's number in a single-unit stage, and
- * otherwise the row's lower chunk IDs, which are the same in every rerun of a unit.
+ * otherwise the row's lower chunk IDs, which are the same in every rerun of a unit. A CHUNK output has the
+ * chunk ID before that column, for {@link RoutedRowStore}; other readers ignore it.
  */
 public final class RoutingOperator implements Operator {
     /** Rows are routed in large blocks, since each block writes a batch for each chunk and searches each ID index page. */
@@ -156,13 +157,16 @@ public final class RoutingOperator implements Operator {
         Arrays.setAll(indexes, index -> (int) routes[index]);
         List<ColumnVector> columns =
                 new ArrayList<>(Batches.gather(rows, indexes, 0, indexes.length).columns());
+        IntColumn chunks = new IntColumn(
+                Arrays.stream(routes).mapToInt(RoutingOperator::getChunk).toArray(), null);
         if (lowerChunks != null) {
             columns.add(lowerChunks.createColumn(routes));
-            columns.add(new IntColumn(
-                    Arrays.stream(routes).mapToInt(RoutingOperator::getChunk).toArray(), null));
+            columns.add(chunks);
         } else if (routing.hasChunkColumn()) {
             columns.removeLast();
+            columns.add(columns.size() - 1, chunks);
         } else {
+            columns.add(chunks);
             columns.add(new LongColumn(
                     Arrays.stream(indexes)
                             .mapToLong(row -> routedRowCount + row)
