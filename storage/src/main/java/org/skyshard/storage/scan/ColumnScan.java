@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.function.ObjDoubleConsumer;
 import java.util.stream.IntStream;
+import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.chunk.Slice;
 import org.skyshard.common.chunk.TableData;
@@ -54,11 +55,11 @@ final class ColumnScan implements ChunkScan {
     private double addedCostBytes;
 
     ColumnScan(ScanStore store, ChunkRead chunkRead, String sliceTable, List<ScanDemand> demands, ScanSizes sizes) {
-        this(store, chunkRead, sliceTable, demands, sizes, Map.of(), true);
+        this(store, chunkRead, sliceTable, demands, sizes, SelectedRows.ALL, true);
     }
 
     /**
-     * @param childPages see {@link SelectedRows}
+     * @param selectedRows restricts all demands
      * @param fillsCache see {@link ChunkDemand}
      */
     ColumnScan(
@@ -67,9 +68,9 @@ final class ColumnScan implements ChunkScan {
             String sliceTable,
             List<ScanDemand> demands,
             ScanSizes sizes,
-            Map<String, BitSet> childPages,
+            SelectedRows selectedRows,
             boolean fillsCache) {
-        this.childPages = childPages;
+        childPages = selectedRows.childPages();
         this.fillsCache = fillsCache;
         this.store = store;
         this.chunkRead = chunkRead;
@@ -79,6 +80,9 @@ final class ColumnScan implements ChunkScan {
         BitSet rows = new BitSet();
         for (ScanDemand demand : demands) {
             rowsByDemand.add(pruner.findRows(demand.constraints()));
+            if (selectedRows.parentRows() != null) {
+                rowsByDemand.getLast().and(BitSetUtil.bitsetOf(selectedRows.parentRows()));
+            }
             rows.or(rowsByDemand.getLast());
         }
         ScanDemand union = ScanDemand.uniteColumns(demands);

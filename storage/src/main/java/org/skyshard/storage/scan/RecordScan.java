@@ -73,7 +73,7 @@ final class RecordScan implements ChunkScan {
     public long estimateCostBytes() {
         long byteCount = rows.length * recordBytes;
         for (int index = 1; index < rows.length; index++) {
-            byteCount += Math.min(maximumGapBytes, (rows[index] - rows[index - 1] - 1) * recordBytes);
+            byteCount += Math.min(maximumGapBytes / 2, (rows[index] - rows[index - 1] - 1) * recordBytes);
         }
         return byteCount;
     }

@@ -1,6 +1,5 @@
 package org.skyshard.storage.scan;
 
-import com.google.common.collect.ImmutableList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -23,16 +22,6 @@ public record ScanDemand(
             addColumns(demand.wholeColumns, union.wholeColumns);
         }
         return union;
-    }
-
-    public ScanDemand withConstraint(RowConstraint constraint) {
-        return new ScanDemand(
-                sliceColumns,
-                wholeColumns,
-                ImmutableList.<RowConstraint>builder()
-                        .add(constraint)
-                        .addAll(constraints)
-                        .build());
     }
 
     /** Returns the columns of both kinds. */

@@ -92,7 +92,7 @@ public final class ScanStore {
                                                 .map(ChunkDemand::demand)
                                                 .toList(),
                                         sizes,
-                                        Map.of(),
+                                        SelectedRows.ALL,
                                         selected.stream().anyMatch(ChunkDemand::fillsCache))),
                         indexes));
             }

@@ -13,7 +13,6 @@ import org.skyshard.storage.pruning.RowConstraint;
 import org.skyshard.storage.pruning.RowPruner;
 import org.skyshard.storage.release.ChunkRead;
 import org.skyshard.storage.release.ReleaseManifest;
-import org.skyshard.storage.release.RowLocation;
 
 /** Opens the scans that find and read the {@link SelectedRows} of the chunks of one partitioned table and its children. Thread-safe. */
 public record SelectiveScans(ScanStore store, ScanSizes sizes, ReleaseManifest manifest, String sliceTable) {
@@ -65,8 +64,8 @@ public record SelectiveScans(ScanStore store, ScanSizes sizes, ReleaseManifest m
      */
     public FilterScan openDirectoryFilter(int chunkId, List<RowConstraint> constraints, Set<String> rowFilteredTables) {
         return store.createScan(manifest, chunkId, chunkRead -> {
-            SelectedRows rows = new SelectedRows(
-                    compressRows(new RowPruner(chunkRead, sliceTable, false).findRows(constraints)), Map.of());
+            SelectedRows rows = selectParents(
+                    chunkRead, new RowPruner(chunkRead, sliceTable, false).findRows(constraints), Map.of());
             for (RowConstraint constraint : constraints) {
                 if (!rows.isEmpty()
                         && constraint instanceof RowConstraint.Range range
@@ -101,17 +100,7 @@ public record SelectiveScans(ScanStore store, ScanSizes sizes, ReleaseManifest m
     }
 
     private ColumnScan openPages(ChunkRead chunkRead, ScanDemand demand, SelectedRows rows) {
-        RoaringBitmap parentRows = rows.parentRows();
-        ScanDemand constrained = demand;
-        if (parentRows != null) {
-            int parentCount = chunkRead.getPart(sliceTable).getRows().getRowCount();
-            constrained = demand.withConstraint(new RowConstraint.Rows(
-                    sliceTable,
-                    parentRows.stream()
-                            .map(row -> row == parentCount ? RowLocation.ORPHANS : row)
-                            .toArray()));
-        }
-        return new ColumnScan(store, chunkRead, sliceTable, List.of(constrained), sizes, rows.childPages(), true);
+        return new ColumnScan(store, chunkRead, sliceTable, List.of(demand), sizes, rows, true);
     }
 
     private FilterScan createConstantFilter(ChunkRead chunkRead, SelectedRows rows) {
@@ -129,7 +118,7 @@ public record SelectiveScans(ScanStore store, ScanSizes sizes, ReleaseManifest m
     /** Selects rows of the partitioned table, or the parents and pages of rows of a child table. */
     private SelectedRows selectRows(ChunkRead chunkRead, String table, BitSet rows) {
         if (rows.isEmpty() || table.equals(sliceTable)) {
-            return new SelectedRows(compressRows(rows), Map.of());
+            return selectParents(chunkRead, rows, Map.of());
         }
         int[] offsets = chunkRead.getChildOffsets(table);
         BitSet parentRows = new BitSet();
@@ -142,14 +131,20 @@ public record SelectiveScans(ScanStore store, ScanSizes sizes, ReleaseManifest m
         }
         TablePages tablePages = new TablePages(chunkRead.getFiles(table));
         BitSet pages = tablePages.findPages(rows);
-        return new SelectedRows(
-                compressRows(parentRows),
+        return selectParents(
+                chunkRead,
+                parentRows,
                 pages.cardinality() == tablePages.getPageCount() ? Map.of() : Map.of(table, pages));
     }
 
-    private static RoaringBitmap compressRows(BitSet rows) {
+    private SelectedRows selectParents(ChunkRead chunkRead, BitSet rows, Map<String, BitSet> childPages) {
+        boolean hasOrphans = chunkRead.getEntry().getTablesList().stream().anyMatch(part -> part.getOrphanCount() > 0);
+        int rowCount = chunkRead.getPart(sliceTable).getRows().getRowCount() + (hasOrphans ? 1 : 0);
+        if (!rows.isEmpty() && rows.nextClearBit(0) >= rowCount) {
+            return new SelectedRows(null, childPages);
+        }
         RoaringBitmap bitmap = BitSetUtil.bitmapOf(rows);
         bitmap.runOptimize();
-        return bitmap;
+        return new SelectedRows(bitmap, childPages);
     }
 }

@@ -219,8 +219,10 @@ public class ScanStoreTest {
     @Test
     void readsOnlyThePagesOfAColumnRange() {
         try (ChunkStore store = new ChunkStore(root, StorageOptions.DEFAULTS)) {
-            ScanDemand demand =
-                    createDemand("parent", 3).withConstraint(new RowConstraint.Range("parent", 0, 5000, 5500));
+            ScanDemand demand = new ScanDemand(
+                    createDemand("parent", 3).sliceColumns(),
+                    Map.of(),
+                    List.of(new RowConstraint.Range("parent", 0, 5000, 5500)));
             executeScan(
                     store.getScanStore().openScan(manifest, 0, "parent", List.of(demand), SIZES),
                     (data, slice) -> verifySlice(data, slice.slice(), demand));

@@ -32,6 +32,9 @@ final class LateMaterialization {
     /** However many scans share a pass, none must wait for it to save less than this. */
     private static final double MINIMUM_COST_SHARE = 1.0 / 16;
 
+    /** Up to this share of its bytes, a task is in the shared pass during its trials, which then delay it by nothing. */
+    private static final double MAXIMUM_SPECULATIVE_SHARE = 0.5;
+
     /** The rows that a chunk's prefilters have left, and the cost of reading them. */
     record Selection(SelectedRows rows, double cost) {
         static final Selection ALL = new Selection(SelectedRows.ALL, 1);
@@ -51,7 +54,9 @@ final class LateMaterialization {
     private final TaskPart selectedRows;
     /** A chunk without an entry has all its rows. */
     private final Map<Integer, Selection> selections = new HashMap<>();
-    /** The chunks that were sent to the shared pass. */
+    /** The chunks that wait in a queue, but are also pending in the shared pass or have been read there. */
+    private final RoaringBitmap speculativeChunks = new RoaringBitmap();
+    /** The chunks that have left the queues for the shared pass. */
     private final RoaringBitmap sharedChunks = new RoaringBitmap();
     /** The cost so far if no chunk had been sent there. */
     private double unsharedCost;
@@ -89,7 +94,14 @@ final class LateMaterialization {
         SelectiveScans scans =
                 new SelectiveScans(reader.store(), reader.sizes(), reader.manifest(), reader.sliceTable());
         PrefilterPlanner planner = new PrefilterPlanner(task.running, scans, task.allRows.demand);
-        List<Prefilter> prefilters = planner.preparePrefilters(computeCostShare(scans, columns));
+        double costShare = computeCostShare(scans, columns);
+        double byteShare = scans.store().columnSharing.computeByteShare(columns);
+        // Beside other scans, even the first trial must fit the allowance.
+        List<Prefilter> prefilters = planner.preparePrefilters(
+                costShare,
+                byteShare > MAXIMUM_SPECULATIVE_SHARE
+                        ? costShare
+                        : PrefilterQueue.computeAllowance(costShare * task.chunkCount, byteShare));
         return prefilters.isEmpty()
                 ? null
                 : new LateMaterialization(task, convoys, scans, columns, prefilters, planner.getChunkBytes());
@@ -108,6 +120,10 @@ final class LateMaterialization {
     void addChunks(RoaringBitmap chunks) {
         queues.getFirst().waitingChunks.or(chunks);
         advanceChunks();
+        if (scans.store().columnSharing.computeByteShare(columns) <= MAXIMUM_SPECULATIVE_SHARE) {
+            queues.forEach(queue -> speculativeChunks.or(queue.waitingChunks));
+            convoys.addChunks(task.allRows, speculativeChunks);
+        }
     }
 
     /**
@@ -122,6 +138,8 @@ final class LateMaterialization {
             queue.waitingChunks.andNot(chunks);
             queue.startedChunks.andNot(removedChunks);
         }
+        waiting.andNot(speculativeChunks);
+        speculativeChunks.andNot(chunks);
         selections.keySet().removeIf(chunks::contains);
         advanceChunks();
         return waiting;
@@ -172,9 +190,12 @@ final class LateMaterialization {
     /** Afterwards, chunks wait only in queues that have started one. */
     private void advanceChunks() {
         double costShare = computeCostShare(scans, columns);
+        double byteShare = scans.store().columnSharing.computeByteShare(columns);
         for (int index = 0; index < queues.size(); index++) {
             PrefilterQueue queue = queues.get(index);
-            convoys.addChunks(filterParts.get(index), queue.startChunks(costShare * task.chunkCount));
+            convoys.addChunks(
+                    filterParts.get(index),
+                    queue.startChunks(costShare * task.chunkCount, byteShare, this::tryClaimChunk));
             if (queue.isExhausted()) {
                 forwardChunks(queue.waitingChunks, index + 1, costShare);
                 queue.waitingChunks.clear();
@@ -189,6 +210,13 @@ final class LateMaterialization {
             }
             sharedChunks.clear();
         }
+    }
+
+    /** Returns false if the shared pass has already begun to read the chunk. */
+    private boolean tryClaimChunk(int chunk) {
+        return !speculativeChunks.checkedRemove(chunk)
+                || !convoys.removeChunks(task.allRows, RoaringBitmap.bitmapOf(chunk))
+                        .isEmpty();
     }
 
     /** Adds the chunks to a queue or, after the last one, makes them pending for the task's own stage. */
@@ -209,7 +237,8 @@ final class LateMaterialization {
         }
         RoaringBitmap denseChunks = RoaringBitmap.andNot(chunks, sparseChunks);
         sharedChunks.or(denseChunks);
-        convoys.addChunks(task.allRows, denseChunks);
+        convoys.addChunks(task.allRows, RoaringBitmap.andNot(denseChunks, speculativeChunks));
+        speculativeChunks.andNot(chunks);
         readAlone(sparseChunks);
     }
 

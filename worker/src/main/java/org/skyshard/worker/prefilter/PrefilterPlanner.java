@@ -88,16 +88,18 @@ public final class PrefilterPlanner {
      * Prepares prefilters that together cost no more than the task's share of a shared pass. The caller closes their fragments.
      *
      * @param costShare that share, relative to reading the stage's columns alone
+     * @param costLimit a further limit for each prefilter
      */
-    public List<Prefilter> preparePrefilters(double costShare) {
+    public List<Prefilter> preparePrefilters(double costShare, double costLimit) {
+        double maximumCost = Math.min(costLimit, MAXIMUM_COST_RATIO * costShare);
         List<Prefilter> prefilters = new ArrayList<>();
         double seekCost = scans.getSeekBytes() / chunkBytes;
-        Prefilter.ScanFactory directoryScans = seekCost <= MAXIMUM_COST_RATIO * costShare ? planDirectoryScans() : null;
+        Prefilter.ScanFactory directoryScans = seekCost <= maximumCost ? planDirectoryScans() : null;
         if (directoryScans != null) {
             prefilters.add(new Prefilter(directoryScans, null, seekCost));
         }
         double remainingCost = costShare;
-        for (Candidate candidate : listCandidates(MAXIMUM_COST_RATIO * costShare)) {
+        for (Candidate candidate : listCandidates(maximumCost)) {
             remainingCost -= candidate.cost;
             if (remainingCost < 0 || prefilters.size() == MAXIMUM_PREFILTER_COUNT) {
                 break;
