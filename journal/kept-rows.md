@@ -31,11 +31,11 @@ The cost appears where a pass is nearly free. On 8 million cached detections and
 
 | query | before | now |
 | --- | --- | --- |
-| `MEDIAN` of 90% of the rows | 0.99, 0.39, 0.55 | 1.28, 0.56, 0.66 |
-| `MEDIAN` and `MAD` of all rows | 1.06, 0.58, 0.49 | 2.41, 1.30, 1.18 |
-| rows above the average | 1.85, 0.14, 0.18 | 2.58, 0.51, 0.39 |
+| `MEDIAN` of 90% of the rows | 0.99, 0.39, 0.55 | 0.74, 0.27, 0.34 |
+| `MEDIAN` and `MAD` of all rows | 1.06, 0.58, 0.49 | 0.91, 0.62, 0.50 |
+| rows above the average | 1.85, 0.14, 0.18 | 1.36, 0.32, 0.34 |
 
-Each first run had a cold JVM, and tests ran on the same cores. These rows fit only because of the 64 MB minimum.
+Each first run had a cold JVM. Tests shared the cores of the earlier runs, so the loss is probably larger than it appears. These rows fit only because of the 64 MB minimum.
 
 ## Options
 | option | result |
@@ -49,5 +49,6 @@ Each first run had a cold JVM, and tests ran on the same cores. These rows fit o
 ## Left
 - No sample brackets a median yet, so one of all rows takes two passes, and their MAD four. An abandoned stage's rows are no fair sample, since they come from a few chunks.
 - A candidate cannot contain a union, a limit or `UNNEST`; the scans below those are kept instead.
+- An aggregate's rows count against the budget only in a chunk stage. After an exchange they are kept whatever their size.
 - Only the row count is measured. Distinct values and ranges still come from the table's statistics.
 - The effect on the survey day was not measured. A few of its `science` templates have medians over filtered rows.

@@ -40,4 +40,4 @@ pass counts distinct values, so one histogram is always enough for that type. Fo
 below and one for all above, and stores the counts. Further histograms read only those, with the count as a weight. Version 0.5.0 would ignore the weight, so the
 old passes remain during a rolling upgrade. Only plan shapes and answers were tested; no input here was large enough to time it.
 
-Groups that turn out small take one pass.
+Groups that turn out small take [one pass](kept-rows.md).

@@ -62,6 +62,27 @@ join dropped. PostgreSQL 18 raises none for an inner or left join, but does for 
 and below `UNION ALL`. Expressions that can fail now move above the joins, with a marker column for the optional side. Only
 the set operation, `DISTINCT` and limits still evaluate them first.
 
+## Formulas, proper motion, nearest rows and counts
+On 2 million objects and 8 million detections, with two workers of two cores. Seconds for three runs, the first with a cold JVM. Before, the first three ran
+as nested loops for over 88 s on a catalog of this size, and the count did not end in 40 s.
+
+| Query | Now | Its equivalent with a plain bound |
+| --- | --- | --- |
+| `DISTANCE(...) * 3600 * 1000 / a.parallax < 36000`, with `a.parallax > 2` | 6.8, 1.7, 1.4 | 1.0, 1.1, 0.9 |
+| A match with `EPOCH_PROP_POS` to each detection's epoch | 4.6, 2.7, 2.6 | 2.4, 1.8, 1.7 |
+| The fifth neighbor among 104,913 dense rows | 1.9, 0.7, 0.5 | 0.6, 0.5, 0.4 |
+| The fainter objects for each of those above 60 degrees, 7.7 billion pairs | 1.9, 0.6, 0.5 | |
+| `MOC(text_column)` in a join with one row; before 1.0, 1.3, 1.5 | 0.4, 0.4, 0.4 | 0.4, 0.2, 0.2 |
+
+- **Formulas.** `DistanceSolver` inverts one function after another, in both directions. Where a step needs a sign that the statistics and filters cannot prove,
+  the radius is infinite for just those rows. Ranges from filters serve only radii: they would tie cached plans to more constants, and would not hold for an expression that moves down.
+- **Proper motion.** By the triangle inequality, the other row is within the radius plus the displacement of the initial position. The other input's epoch is replaced by its range,
+  so the radius depends on one row. The propagation is recognized after simplification, and verified by building it again. A row that is not examined raises no error for a NULL epoch.
+- **Nearest rows.** The rings' radii come from the mean density, so the first held all pairs of a dense field. A radius that doubles in the executor was not built: for a distant
+  row its last step covers much of the catalog. A k-d tree needs no radius. It is a hint on an ordinary join, which version 0.5.0 ignores.
+- **Counts** need no aggregating join, as was assumed: a running count over the sorted union of both inputs gives each bound its number of values.
+- Semi and outer cross-matches are now also sized as at least one match for each row of the smaller input. That was not timed.
+
 ## Still quadratic
-Counts over an inequality (the pairs are enumerated), and the nearest match of rows far outside the catalog's footprint.
-[K21](bugs/k21-quadratic-queries.md) has the later changes.
+The nearest match of rows far outside the footprint of over 64 MB of candidates ([K21](bugs/k21-quadratic-queries.md)); aggregates other than counts over an inequality;
+distances that are written out with trigonometric functions; and a propagation from a constant declination, or to epochs without statistics, as in a large personal table.

@@ -70,3 +70,31 @@ single precision with a tolerance; it was no faster, and needed a proof.
 
 Still slow: `ATAN2` and `DISTANCE` beyond 5.7 degrees, which call the library for each row. Their queries took 57 and 114 ns in a run in which
 simple ones took 8 to 20.
+
+## A third round
+`testing/tools/time_functions.py` times about 130 calls in a cluster and in DuckDB. These are ns of processor time for each of 8 million rows, with our decoding (4 to 6 ns for each
+column) included. They are single measurements on a busy machine, and those before had tests on the same cores, which inflates them up to twofold.
+
+| Function | Before | After | DuckDB | How |
+| --- | --- | --- | --- | --- |
+| `YEAR(MJD_TO_TIMESTAMP(mjd))` | 334 | 22 | 19 | a table of one 400-year cycle for each field; integer `ROUND` without BigDecimal |
+| `DATE_TRUNC('month', ...)` | 703 | 28 | 72 | the same |
+| `DATE_DIFF('month', ...)` | 427 | 21 | 41 | the same |
+| `ROUND` of a BIGINT | 248 | 33 | 5 | a remainder; it still divides for each row |
+| DECIMAL `*` and `+`, with a cast | 919, 910 | 65, 50 | 66, 70 | two words |
+| timestamp to text | 1,411 | 244 | 97 | digits without a formatter |
+| text to DOUBLE, with a cast to text | 493 | 332 | 87 | no BigDecimal; no clear gain, since a String is still built |
+
+Still over twice DuckDB's time: the last two, text to BIGINT (3), `REGEXP_LIKE` (5; RE2/J has no DFA), `ARRAY_SUM` and `ARRAY_MAX` of a constructed array (7 and 2.5),
+integer `ROUND`, `MOD` and division by a column, `GREATEST` of integers, shifts, integer to text, and a comparison cast to an integer. For the cheap ones, decoding is much of the time.
+Of the aggregates, only `SUM` of a BIGINT by band reached twice (2.2).
+
+## Wide expressions
+The batch size allowed for one vector for each node, so it fell with the expression's size, and the time for each batch dominated. A node releases its private arguments, but did so only
+once it was defined for all rows. In a view of over 512 nodes it now always does, and the size counts the shared nodes and one path. Seconds for 2 million rows:
+
+| Two dense layers | Before | After |
+| --- | --- | --- |
+| 1,276 products | 2.9, 2.8, 1.8 | 1.7, 1.4, 1.0 |
+| 4,536 | 10.7 (one run) | 2.7, 2.4, 2.6 |
+| 9,944 | not run | 5.1, 4.9, 5.6 |
