@@ -41,6 +41,7 @@ with new keys each time.
 | --- | --- | --- | --- |
 | 4 Parquet files, 512 MB | 5.6, 4.9, 5.0 s | 6.0, 8.4, 7.8 s | 1.1 to 1.6 s |
 | The same, in an earlier series | 6.4, 5.9, 6.0 s | 8.5, 7.4, 7.4 s | 1.3 to 1.5 s |
+| The same, six pairs on the final source | 4.7 to 6.2 s, median 5.2 | 6.2 to 7.4 s, median 6.8 | 1.0 to 1.3 s |
 | The same, with `s3.cache_percent=0` | 7.0, 4.3, 5.7 s | 7.8, 8.2, 7.5 s | 3.7 to 4.3 s |
 | 1 CSV file, 167 MB | 8.9, 7.9, 5.8 s | 10.4, 7.2, 10.3 s | 0.4 to 0.8 s |
 | 1,000 Parquet files of 47 kB | 3.9, 3.0, 3.3 s | 7.7, 6.8, 6.5 s | 3.3 to 3.6 s |

@@ -52,3 +52,7 @@ One run was measured, with 16 JVMs and guessed durations, on 32 cores that six o
 The tests thus used about 0.6 cores for each JVM, so the default became one JVM for 1.5 cores: 21 on this machine. That predicts at most
 13 minutes, even with the durations of the shared machine. It has not been measured on an idle one.
 Next, if needed: `LargePageLoadTest` (638 s) and `ThresholdFuzzTest` (365 s, one method) bound the run from below, and class data sharing would shorten the starts of the nodes.
+
+A second run, in 9 JVMs on a saturated machine, took 29:22. In it `LargePageLoadTest` exceeded the timeout of 20 minutes for one JVM: reading the keys of its version 2 file
+took 1,090 s, while the whole test had taken 115 s in the first run. The worker, with a heap of 256 MB, used a full core meanwhile. The cause is open.
+The runner killed that JVM at once, which left its nodes running; it now lets the shutdown hooks run first.

@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Runs each shard in a new JVM, with the class path and working directory that Surefire would give it. */
 record ShardLauncher(List<String> jvmOptions, Path logDirectory, Duration timeout) {
@@ -24,7 +23,7 @@ record ShardLauncher(List<String> jvmOptions, Path logDirectory, Duration timeou
         boolean hasExited = process.waitFor(timeout);
         if (!hasExited) {
             printThreads(process);
-            Stream.concat(process.descendants(), Stream.of(process.toHandle())).forEach(ProcessHandle::destroyForcibly);
+            stopProcess(process);
         }
         long seconds = Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
         if (!hasExited || process.exitValue() != 0 || !Files.exists(reportFile)) {
@@ -67,6 +66,15 @@ record ShardLauncher(List<String> jvmOptions, Path logDirectory, Duration timeou
                 tagExpression,
                 reportFile.toString()));
         return command;
+    }
+
+    /** A cluster's nodes are not descendants of the JVM, so only its shutdown hooks end them. */
+    private static void stopProcess(Process process) throws InterruptedException {
+        List<ProcessHandle> descendants = process.descendants().toList();
+        process.destroy();
+        process.waitFor(Duration.ofMinutes(1));
+        process.destroyForcibly();
+        descendants.forEach(ProcessHandle::destroyForcibly);
     }
 
     /** The JVM prints its threads to its own log on SIGQUIT. */

@@ -68,6 +68,15 @@ class TestRunnerTest {
         assertThat(getOutput()).contains("exceeded the timeout of 1 s");
     }
 
+    /** The timeout doubles until the JVM has had the time to register its hook. */
+    @Test
+    void runsShutdownHooksAtTheTimeout() throws Exception {
+        for (int seconds = 2; !Files.exists(directory.resolve("started")); seconds *= 2) {
+            assertThat(runClass("Blocking", 1, Duration.ofSeconds(seconds))).isFalse();
+        }
+        assertThat(directory.resolve("stopped")).exists();
+    }
+
     @Test
     void listsEveryTestSourceLongestFirst() throws IOException {
         for (String name : List.of("a/ShortTest", "a/LongTest", "b/NewTest", "b/Helper")) {
@@ -138,7 +147,11 @@ class TestRunnerTest {
 
     static class Blocking {
         @Test
-        void blockThread() throws InterruptedException {
+        void blockThread() throws InterruptedException, IOException {
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+                var _ = Path.of("stopped").toFile().mkdir();
+            }));
+            Files.createFile(Path.of("started"));
             Thread.currentThread().join();
         }
     }
