@@ -22,6 +22,7 @@ import org.skyshard.plan.ScanConstraint;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
 import org.skyshard.storage.pruning.ChunkPruner;
+import org.skyshard.storage.pruning.RowConstraint;
 import org.skyshard.storage.release.ReleaseManifest;
 
 /** Finds the chunks that each scan stage needs, and estimates what it reads in them. Thread-safe. */
@@ -65,8 +66,8 @@ final class ChunkSelector {
         if (located == null) {
             RoaringBitmap chunks = findChunks(manifest, stage, constraints);
             double parentRowCount = estimateParentRows(manifest, stage, chunks);
-            return estimateCost(
-                    manifest, stage, chunks, Map.of(), parentRowCount, isLookup(stage, chunks, parentRowCount));
+            boolean isLookup = isLookup(stage, chunks, parentRowCount) || isSmallRegion(manifest, stage, chunks);
+            return estimateCost(manifest, stage, chunks, Map.of(), parentRowCount, isLookup);
         }
 
         RoaringBitmap chunks = new RoaringBitmap();
@@ -152,6 +153,23 @@ final class ChunkSelector {
             return chunkCount <= StageChunks.MAXIMUM_LOOKUP_CHUNK_COUNT
                     && parentRowCount <= targetCount * MAXIMUM_ROWS_PER_TARGET;
         });
+    }
+
+    /** Returns true if a region exceeds the chunk limit of an interactive query only because child rows lie outside their chunks' cells. */
+    private static boolean isSmallRegion(ReleaseManifest manifest, Stage stage, RoaringBitmap chunks) {
+        if (chunks.getCardinality() <= QueryClassifier.MAXIMUM_CHUNK_COUNT
+                || chunks.getCardinality() > StageChunks.MAXIMUM_LOOKUP_CHUNK_COUNT) {
+            return false;
+        }
+        return stage.getConstraintsList().stream()
+                .filter(ScanConstraint::hasRegions)
+                .map(RowConstraints::convert)
+                .anyMatch(constraint -> constraint instanceof RowConstraint.Regions regions
+                        && ChunkPruner.getInstance(manifest)
+                                        .findRegionChunks(
+                                                new RowConstraint.Regions(stage.getSliceTable(), regions.regions()))
+                                        .getCardinality()
+                                <= QueryClassifier.MAXIMUM_CHUNK_COUNT);
     }
 
     /** Returns square degrees, within a factor of a few. */

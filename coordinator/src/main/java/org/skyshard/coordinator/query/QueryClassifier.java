@@ -19,7 +19,7 @@ final class QueryClassifier {
     /** A chunk is on one disk, which needs 130 ms for this at 125 MiB/s. */
     private static final long MAXIMUM_BYTES_PER_CHUNK = 16 << 20;
 
-    private static final int MAXIMUM_CHUNK_COUNT = 64;
+    static final int MAXIMUM_CHUNK_COUNT = 64;
 
     private static final long MAXIMUM_ROW_LIMIT = 100_000;
 

@@ -54,10 +54,16 @@ final class QueryGate {
     /** A new JVM lags until it has compiled the lookup path, and then catches up. Its first queries may wait longer, and slow workers do not hold them back. */
     private static final int COLD_QUERY_COUNT = 10_000;
 
-    private static final Duration COLD_QUEUE_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration COLD_QUEUE_TIMEOUT = Duration.ofSeconds(30);
+
+    /** Later queries that queue behind the backlog of the first ones wait as long, until this has passed: the load may exceed a warm cluster's capacity too. */
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
 
     private final AdmissionQueue slots;
     private final AtomicInteger remainingColdCount;
+    private final Duration catchUpTimeout;
+    private volatile long catchUpEndNanos;
+    private volatile boolean isCatchingUp;
     private final int minimumSlotCount;
     private final AtomicInteger slotCount;
     private final BooleanSupplier hasProcessorBacklog;
@@ -95,6 +101,7 @@ final class QueryGate {
                         QUEUE_CAPACITY_PER_SLOT * slotCount),
                 QUEUE_TIMEOUT,
                 COLD_QUERY_COUNT,
+                CATCH_UP_TIMEOUT,
                 PollingScheduler.CARRIERS::hasBacklog,
                 Thread::yield,
                 () -> Math.max(MINIMUM_CONCURRENCY, MINIMUM_CONCURRENCY_PER_WORKER * workerCount.getAsInt()),
@@ -108,6 +115,7 @@ final class QueryGate {
             int maximumWaitingCount,
             Duration queueTimeout,
             int coldQueryCount,
+            Duration catchUpTimeout,
             BooleanSupplier hasProcessorBacklog,
             Runnable processorWait,
             IntSupplier minimumConcurrency,
@@ -125,12 +133,13 @@ final class QueryGate {
         this.maximumWaitingCount = maximumWaitingCount;
         this.queueTimeout = queueTimeout;
         this.remainingColdCount = new AtomicInteger(coldQueryCount);
+        this.catchUpTimeout = catchUpTimeout;
         this.refusalCount = refusalCount;
     }
 
     /** Returns true in the user's turn, or false if the query is refused. */
     boolean awaitTurn(String user) {
-        boolean isCold = remainingColdCount.get() > 0 && remainingColdCount.getAndDecrement() > 0;
+        boolean isCold = countColdQuery();
         boolean isOpen = waitingCount == 0
                 && !areWorkersSaturated.getAsBoolean()
                 && !concurrencyLimit.isActive(nanoClock.getAsLong());
@@ -152,6 +161,19 @@ final class QueryGate {
         }
         refusalCount.increment();
         return false;
+    }
+
+    /** Returns whether a new query is among the first ones, or queues behind their backlog. */
+    private boolean countColdQuery() {
+        if (remainingColdCount.get() > 0 && remainingColdCount.getAndDecrement() > 0) {
+            catchUpEndNanos = nanoClock.getAsLong() + catchUpTimeout.toNanos();
+            isCatchingUp = true;
+            return true;
+        }
+        if (isCatchingUp && (waitingCount == 0 || nanoClock.getAsLong() - catchUpEndNanos >= 0)) {
+            isCatchingUp = false;
+        }
+        return isCatchingUp;
     }
 
     /** Counts an admitted query as an executing lookup until the result is closed. */

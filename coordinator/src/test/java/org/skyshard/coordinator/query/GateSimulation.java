@@ -41,6 +41,7 @@ final class GateSimulation {
                 100_000,
                 Duration.ofHours(1),
                 0,
+                Duration.ZERO,
                 () -> false,
                 () -> CURRENT_LOOKUP.get().waitForProcessor(),
                 () -> 32,

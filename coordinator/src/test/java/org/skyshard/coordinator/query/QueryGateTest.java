@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -40,6 +41,7 @@ class QueryGateTest {
                 10,
                 Duration.ofHours(1),
                 0,
+                Duration.ZERO,
                 () -> true,
                 this::waitForProcessor,
                 () -> 32,
@@ -68,6 +70,7 @@ class QueryGateTest {
                 10,
                 Duration.ofMillis(20),
                 0,
+                Duration.ZERO,
                 () -> true,
                 this::waitForProcessor,
                 () -> 32,
@@ -89,6 +92,7 @@ class QueryGateTest {
                 10,
                 Duration.ofHours(1),
                 0,
+                Duration.ZERO,
                 () -> false,
                 this::waitForProcessor,
                 () -> 32,
@@ -107,6 +111,7 @@ class QueryGateTest {
                 10,
                 Duration.ofHours(1),
                 0,
+                Duration.ZERO,
                 () -> true,
                 () -> {
                     if (isBlocking.get()) {
@@ -133,6 +138,7 @@ class QueryGateTest {
                 10,
                 Duration.ofMillis(20),
                 4,
+                Duration.ZERO,
                 () -> true,
                 this::waitForProcessor,
                 () -> 32,
@@ -159,6 +165,7 @@ class QueryGateTest {
                 100_000,
                 Duration.ofMinutes(1),
                 0,
+                Duration.ZERO,
                 () -> true,
                 () -> {
                     if (isBlocking.get()) {
@@ -193,12 +200,43 @@ class QueryGateTest {
         assertDecisionWithinTwoSeconds(4);
     }
 
+    /** K8. A warm gate with this queue timeout refuses each query that has to wait. */
+    @Test
+    void refusesNoQueryBehindTheBacklogOfAColdStartUntilItsTimeout() {
+        AtomicLong clockNanos = new AtomicLong();
+        QueryGate gate = new QueryGate(
+                4,
+                1000,
+                Duration.ZERO,
+                6,
+                Duration.ofSeconds(30),
+                () -> true,
+                this::waitForProcessor,
+                () -> 32,
+                areWorkersSaturated::get,
+                refusalCount,
+                clockNanos::get);
+        submitQueries(gate, 3);
+        await().until(() -> admittedCount.sum() == 3);
+        for (int index = 0; index < 10; index++) {
+            Thread thread = Thread.startVirtualThread(() -> gate.awaitTurn("flooder"));
+            await().until(() -> thread.getState() == Thread.State.TIMED_WAITING || !thread.isAlive());
+        }
+        assertThat(refusalCount.sum()).isZero();
+
+        clockNanos.set(Duration.ofMinutes(1).toNanos());
+        assertRefused(gate);
+        finishQueries();
+        await().until(() -> admittedCount.sum() == 13);
+    }
+
     private void assertDecisionWithinTwoSeconds(int coldQueryCount) throws IOException {
         QueryGate gate = new QueryGate(
                 4,
                 10,
                 QueryGate.QUEUE_TIMEOUT,
                 coldQueryCount,
+                Duration.ZERO,
                 () -> true,
                 this::waitForProcessor,
                 () -> 32,
@@ -298,6 +336,7 @@ class QueryGateTest {
                     10,
                     Duration.ofMillis(1),
                     0,
+                    Duration.ZERO,
                     () -> false,
                     () -> {},
                     () -> 32,
@@ -326,6 +365,7 @@ class QueryGateTest {
                 10,
                 Duration.ofSeconds(30),
                 0,
+                Duration.ZERO,
                 hasBacklog::get,
                 () -> {},
                 () -> 32,
@@ -347,6 +387,7 @@ class QueryGateTest {
                 10,
                 Duration.ofMillis(20),
                 2,
+                Duration.ZERO,
                 () -> false,
                 () -> {},
                 () -> 32,
@@ -365,6 +406,7 @@ class QueryGateTest {
                 100_000,
                 Duration.ofMinutes(1),
                 0,
+                Duration.ZERO,
                 () -> false,
                 () -> {},
                 () -> 32,

@@ -509,6 +509,28 @@ class AppendTest {
         assertThat(client.fetchRows("SELECT id FROM detection WHERE mjd = 8")).hasToString("[[2]]");
     }
 
+    /** FAIL76. The detections are far from their objects, so a cone selects all 192 chunks. */
+    @Test
+    void runsASmallConeOnDisplacedChildrenAsAnInteractiveQuery() throws IOException, SQLException {
+        String columns = "i id, i serial, i * 37 % 3600 / 10 ra, DEGREES(ASIN(i * 7919 % 1999 / 1000 - 0.999)) AS dec";
+        writeParquet("many_objects.parquet", "SELECT " + columns + " FROM range(50000) t(i)");
+        writeParquet(
+                "displaced.parquet",
+                "SELECT * REPLACE (id * 31 % 50000 AS id) FROM (SELECT " + columns + " FROM range(55000) t(i))");
+        Path manifest = Files.writeString(
+                directory.resolve("displaced.yaml"),
+                "catalog: displaced\ntables: ["
+                        + formatTable("object", OBJECT, "many_objects.parquet") + ", "
+                        + formatTable("detection", DETECTION, "displaced.parquet") + "]");
+        releases.publishRelease(
+                releases.loadRelease(new LoadRequest(manifest.toString(), new LoadOptions(2, null, 2)), _ -> {})
+                        .release());
+
+        String query = "EXPLAIN SELECT serial FROM displaced.detection WHERE DISTANCE(ra, dec, 30, 10) < ";
+        assertThat(client.fetchRows(query + 3.37).toString()).contains("Class: interactive");
+        assertThat(client.fetchRows(query + 100).toString()).contains("Class: scan");
+    }
+
     @Test
     void excludesAColumnThatOnlySomeFilesHave() throws IOException, SQLException {
         writeParquet("range_index.parquet", "SELECT 1 id");
