@@ -18,8 +18,16 @@ record NodeCounters(Map<String, Map<String, Long>> nodes, long nanos) {
     }
 
     List<String> listWorkerIds() {
+        return listNodesWith("scan_bytes_read");
+    }
+
+    List<String> listCoordinatorIds() {
+        return listNodesWith("running_scans");
+    }
+
+    private List<String> listNodesWith(String counterName) {
         return nodes.keySet().stream()
-                .filter(node -> getCounters(node).containsKey("scan_bytes_read"))
+                .filter(node -> getCounters(node).containsKey(counterName))
                 .sorted()
                 .toList();
     }

@@ -20,6 +20,7 @@ import org.skyshard.benchmark.ScanRunner.Completion;
 record TimeBreakdown(
         Map<String, ClassTimes> scanClasses,
         List<WorkerUse> workers,
+        List<CoordinatorUse> coordinators,
         double diskBytesPerDetection,
         double processorLimitSeconds,
         double diskLimitSeconds) {
@@ -36,6 +37,7 @@ record TimeBreakdown(
      * @param lastScanCount the scans whose last chunk this worker delivered
      * @param tailSeconds the sum of those scans' times from 90% to all of their chunks
      * @param cores the process's processor time over the elapsed time; {@code scanCores} is the same for shared scans alone
+     * @param pausedShare of the elapsed time, in garbage collections
      * @param diskBusyShare of the elapsed time, with a read queued or in flight
      * @param cachedShare of the scans' bytes, which did not come from the disk
      * @param chunkExecutionCount the chunks that it ran, once for each scan
@@ -47,12 +49,17 @@ record TimeBreakdown(
             double tailSeconds,
             double cores,
             double scanCores,
+            double pausedShare,
             double diskBusyShare,
             double diskBytesPerSecond,
             double cachedShare,
             double chunkExecutionCount,
             double scansPerRead,
             double yieldedChunkCount) {}
+
+    /** A lookup can avoid a paused worker by a hedge, but not its paused coordinator. */
+    record CoordinatorUse(
+            String id, double cores, double pausedShare, double allowedHedgeCount, double refusedHedgeCount) {}
 
     /** {@code start}, {@code ninetyPercent} and {@code end} are the counters when none, 90% and all of the list had ended. */
     record Samples(NodeCounters start, NodeCounters ninetyPercent, NodeCounters end) {}
@@ -88,6 +95,9 @@ record TimeBreakdown(
         return new TimeBreakdown(
                 classes,
                 workers,
+                samples.ninetyPercent.listCoordinatorIds().stream()
+                        .map(id -> summarizeCoordinator(id, samples))
+                        .toList(),
                 diskBytes / detectionCount / listLength / clientCount,
                 processorNanos / 1e9 / coreCount,
                 diskBytes / busyBytesPerSecond);
@@ -127,12 +137,24 @@ record TimeBreakdown(
                         : Double.NaN,
                 getValue(increase, "cpu_nanos") / nanos,
                 getValue(increase, "scan_nanos") / nanos,
+                getValue(increase, "gc_millis") * 1e6 / nanos,
                 getValue(increase, "disk_read_busy_nanos") / nanos,
                 getDiskBytes(increase) * 1e9 / nanos,
                 Math.max(0, 1 - getDiskBytes(increase) / getValue(increase, "scan_bytes_read")),
                 getValue(increase, "chunk_executions"),
                 getValue(increase, "chunk_executions") / getValue(increase, "chunk_visits"),
                 getValue(increase, "yielded_chunks"));
+    }
+
+    private static CoordinatorUse summarizeCoordinator(String id, Samples samples) {
+        Map<String, Long> increase = samples.ninetyPercent.subtractNode(id, samples.start);
+        double nanos = samples.ninetyPercent.nanos() - samples.start.nanos();
+        return new CoordinatorUse(
+                id,
+                getValue(increase, "cpu_nanos") / nanos,
+                getValue(increase, "gc_millis") * 1e6 / nanos,
+                getValue(increase, "allowed_hedges"),
+                getValue(increase, "refused_hedges"));
     }
 
     private static double getDiskBytes(Map<String, Long> counters) {

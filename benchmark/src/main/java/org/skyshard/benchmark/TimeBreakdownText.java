@@ -5,6 +5,7 @@ import static org.skyshard.benchmark.BenchmarkReport.formatCell;
 
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import org.skyshard.benchmark.TimeBreakdown.CoordinatorUse;
 import org.skyshard.benchmark.TimeBreakdown.WorkerUse;
 
 /** Formats the tables of a {@link TimeBreakdown}. */
@@ -18,6 +19,7 @@ final class TimeBreakdownText {
             new Column("tail s", WorkerUse::tailSeconds),
             new Column("cores", WorkerUse::cores),
             new Column("in scans", WorkerUse::scanCores),
+            new Column("paused %", worker -> 100 * worker.pausedShare()),
             new Column("disk busy", WorkerUse::diskBusyShare),
             new Column("disk MB/s", worker -> worker.diskBytesPerSecond() / 1e6),
             new Column("cached", WorkerUse::cachedShare),
@@ -45,6 +47,17 @@ final class TimeBreakdownText {
                         times.tail().p95(),
                         times.other().p50()));
         appendWorkers(text, breakdown.workers());
+        text.append('\n');
+        appendRow(text, "coordinator", "cores", "paused %", "hedges", "refused");
+        for (CoordinatorUse use : breakdown.coordinators()) {
+            appendRow(
+                    text,
+                    use.id(),
+                    use.cores(),
+                    100 * use.pausedShare(),
+                    use.allowedHedgeCount(),
+                    use.refusedHedgeCount());
+        }
         text.append("\nScans read %s bytes from disk for each detection and scan.\n"
                         .formatted(formatCell(breakdown.diskBytesPerDetection())))
                 .append("Spread evenly, this work needs %s s of the workers' cores and %s s of their disks.\n"

@@ -2,6 +2,7 @@ package org.skyshard.benchmark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,20 @@ class TimeBreakdownTest {
                 Map.of(
                         "fast", createWorkerCounters(2 * SECOND),
                         "slow", createWorkerCounters(8 * SECOND),
-                        "coordinator", Map.of("scan_queries", 4L, "cpu_nanos", 99 * SECOND)),
+                        "coordinator",
+                                Map.of(
+                                        "scan_queries",
+                                        4L,
+                                        "cpu_nanos",
+                                        99 * SECOND,
+                                        "running_scans",
+                                        0L,
+                                        "gc_millis",
+                                        150L,
+                                        "allowed_hedges",
+                                        7L,
+                                        "refused_hedges",
+                                        3L)),
                 10 * SECOND);
 
         TimeBreakdown breakdown =
@@ -28,13 +42,15 @@ class TimeBreakdownTest {
 
         assertThat(breakdown.workers())
                 .containsExactly(
-                        new WorkerUse("slow", 2, 12, 0.4, 0.1, 0.8, 80, 0.5, 12, 3, 1),
-                        new WorkerUse("fast", 0, 0, 0.4, 0.1, 0.2, 80, 0.5, 12, 3, 1));
+                        new WorkerUse("slow", 2, 12, 0.4, 0.1, 0.02, 0.8, 80, 0.5, 12, 3, 1),
+                        new WorkerUse("fast", 0, 0, 0.4, 0.1, 0.02, 0.2, 80, 0.5, 12, 3, 1));
         // The cluster ran 4 scans, of which this client submitted 2.
         assertThat(breakdown.diskBytesPerDetection()).isEqualTo(4);
         assertThat(breakdown.processorLimitSeconds()).isEqualTo(2);
         assertThat(breakdown.diskLimitSeconds()).isEqualTo(3.2);
-        assertThat(formatTables(breakdown)).contains("object 9.00 9.00 1.00 2.00 8.00 6.00 6.00 1.00");
+        assertThat(formatTables(breakdown))
+                .contains("object 9.00 9.00 1.00 2.00 8.00 6.00 6.00 1.00")
+                .contains("coordinator 9.90 1.50 7.00 3.00");
     }
 
     @Test
@@ -52,17 +68,20 @@ class TimeBreakdownTest {
     }
 
     private static Map<String, Long> createWorkerCounters(long busyNanos) {
-        return Map.of(
-                "cpu_nanos", 4 * SECOND,
-                "processor_count", 2L,
-                "scan_nanos", SECOND,
-                "disk_read_busy_nanos", busyNanos,
-                "disk_scan_bytes", 700L,
-                "disk_scan_demand_bytes", 100L,
-                "scan_bytes_read", 1600L,
-                "chunk_executions", 12L,
-                "chunk_visits", 4L,
-                "yielded_chunks", 1L);
+        return ImmutableMap.<String, Long>builder()
+                .put("gc_millis", 200L)
+                .putAll(Map.of(
+                        "cpu_nanos", 4 * SECOND,
+                        "processor_count", 2L,
+                        "scan_nanos", SECOND,
+                        "disk_read_busy_nanos", busyNanos,
+                        "disk_scan_bytes", 700L,
+                        "disk_scan_demand_bytes", 100L,
+                        "scan_bytes_read", 1600L,
+                        "chunk_executions", 12L,
+                        "chunk_visits", 4L,
+                        "yielded_chunks", 1L))
+                .buildOrThrow();
     }
 
     private static String formatTables(TimeBreakdown breakdown) {

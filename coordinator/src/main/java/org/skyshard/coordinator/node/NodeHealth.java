@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -55,6 +56,8 @@ public final class NodeHealth {
     private final TaskStreams taskStreams;
     private volatile long answerNanos = System.nanoTime();
     private final AtomicInteger hedgeTokenCount = new AtomicInteger(MAXIMUM_TOKEN_COUNT);
+    private final LongAdder allowedHedgeCount;
+    private final LongAdder refusedHedgeCount;
 
     public NodeHealth(
             NodeConfiguration configuration,
@@ -68,6 +71,8 @@ public final class NodeHealth {
         this.localId = configuration.id();
         this.stalledWorkers = new StalledWorkers(counters, membership, channels);
         this.taskStreams = new TaskStreams(channels);
+        this.allowedHedgeCount = counters.getCounter("allowed_hedges");
+        this.refusedHedgeCount = counters.getCounter("refused_hedges");
         counters.registerGauge("silent_nodes", probeStartNanos::size);
     }
 
@@ -152,8 +157,11 @@ public final class NodeHealth {
     /** Probes a node that is slow to answer, and returns true if the hedging budget allows asking another. */
     public boolean reportSlowRequest(String nodeId) {
         startProbing(nodeId, Duration.ZERO);
-        return hedgeTokenCount.getAndUpdate(count -> count >= TOKENS_PER_HEDGE ? count - TOKENS_PER_HEDGE : count)
-                >= TOKENS_PER_HEDGE;
+        boolean allowed =
+                hedgeTokenCount.getAndUpdate(count -> count >= TOKENS_PER_HEDGE ? count - TOKENS_PER_HEDGE : count)
+                        >= TOKENS_PER_HEDGE;
+        (allowed ? allowedHedgeCount : refusedHedgeCount).increment();
+        return allowed;
     }
 
     /** Counts an interactive request towards the hedging budget, which keeps an overload from amplifying itself. */
