@@ -119,3 +119,35 @@ No query failed. Coordinators therefore use G1 again: their carriers ran 88 s ag
 Nice 12 looks better still, but was measured on one cluster only, without faults and before the [polling scheduler](polling-scheduler.md).
 
 The senders first shared the generator through a monitor, which limited the client to about 20,000 queries per second. They now take queries from a buffer without a lock.
+
+## The peak on limited disks
+On 300 workers, the peak's p99 was 293 ms for one row and 587 ms for ID lists. This is one of those machines at a third of its size ([emulated-disks.md](emulated-disks.md)):
+68db5a18, three workers, 800 scans with 400 at once, and 50 lookups per second, which is each worker's real rate. The coordinator and the client shared its 4 cores. Single runs, in this order:
+
+| disks | p99 of one row, ms | of ID lists | disk stalls | reads in the last task of the slowest 2%, ms |
+| --- | --- | --- | --- | --- |
+| one for all three | 87 | 211 | 219 | 14 |
+| one each | 52 | 223 | 40 | 2 |
+| one for all three | 72 | 211 | 414 | 20 |
+| the same after a restart, with a young generation from 48 MB and tenuring after one collection | 119 | 519 | 622 | 14 |
+
+The slowest 2% of the third run, joined with the safepoint logs, by the cause of over a third of each lookup's time:
+
+| cause | lookups | detail |
+| --- | --- | --- |
+| a read | 33 | The disk's throttle stalls a lookup too. Three pacers that each probe for a higher limit caused 5 to 10 times as many stalls. |
+| delivery | 15 | `SELECT *` of an ID list takes 12 ms of processor time on workers and 11 ms to deliver at the median, and 80 to 130 ms among busy threads. |
+| a collection on the coordinator | 12 | 1.3% of the time, 47 ms at the median and up to 151. No hedge avoids it. |
+| a collection on a worker | 10 | 1.1 to 2% of the time, about 50 ms at the median. |
+| none of these | 33 | Probably waits for a core. |
+
+Admission, planning and the workers' slots together took under 2 ms. `LookupOrderTest` shows that lookups need no scan thread, scan slot, turn in the disk's queue or job's carrier.
+It fails if the classifier makes them scans, if their reads enter the queue, or if `/tap/sync` leaves the polling scheduler.
+
+The smaller young generation was a wrong guess. It halved the median pause, but the processes were paused four times as long in all. Those JVMs were also colder.
+
+One machine thus shows a third of the real tail, and nothing was changed for it. What is left, in order:
+1. One pacer for all processes that share a disk, or one worker process for each disk.
+2. The coordinators' pauses at full size, which the benchmark now prints. If they exceed 1% of the time, they alone set the p99.
+3. The hedging budget. A refused hedge waits for ten delays, up to 400 ms, and a slow request is charged even if no other replica remains. `refused_hedges` shows whether that happens.
+4. A coordinator has 1,024 sockets for 300 workers. Other requests use gRPC, whose event loops on the worker also parse the scans' tasks. This was read from the code only.
