@@ -21,6 +21,7 @@ import org.skyshard.executor.api.MemoryBudget;
 import org.skyshard.executor.api.MemorySource;
 import org.skyshard.executor.api.OutputSink;
 import org.skyshard.executor.api.SharedScan;
+import org.skyshard.executor.fused.FusionPolicy;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.plan.Stage;
 
@@ -49,11 +50,12 @@ public final class FaultInjectingRunner {
     private SharedScan pass;
 
     /** Adds the injected faults to {@code faultCounts}. */
-    public FaultInjectingRunner(InMemoryRelease release, long seed, Map<Fault, Integer> faultCounts) {
+    public FaultInjectingRunner(
+            InMemoryRelease release, long seed, Map<Fault, Integer> faultCounts, FusionPolicy fusionPolicy) {
         this.release = release;
         this.faultCounts = faultCounts;
         random = new SplittableRandom(seed);
-        slices = new SharedPlanRunner(release, random.nextLong());
+        slices = new SharedPlanRunner(release, random.nextLong(), fusionPolicy);
         faultInterval = 8 << random.nextInt(6);
         pass = slices.createPass();
     }

@@ -64,6 +64,7 @@ public final class InMemoryRelease {
     private final Map<List<List<Object>>, TableData> tableData = Collections.synchronizedMap(new IdentityHashMap<>());
     private final List<Chunk> chunks = new ArrayList<>();
     private final ReleaseSchema schema;
+    private volatile boolean hasDictionaries;
 
     /** Tables of kind ATTACHED have qualified names. Each HEALPix cell of {@code chunkOrder} is one chunk. */
     public InMemoryRelease(String name, List<Table> sourceTables, double overlapDegrees, int chunkOrder) {
@@ -78,6 +79,11 @@ public final class InMemoryRelease {
                 .filter(table -> table.kind() != TableKind.ATTACHED)
                 .toList();
         schema = new ReleaseSchema(name, name, overlapDegrees, chunks.size(), schemas);
+    }
+
+    /** Gives the tables that have not been read yet the dictionaries of {@link CodedTableData}. */
+    public void enableDictionaries() {
+        hasDictionaries = true;
     }
 
     public ReleaseSchema getSchema() {
@@ -160,7 +166,8 @@ public final class InMemoryRelease {
         List<DataType> types = getTable(table).getTypes();
         BoundsColumns bounds = BoundsColumns.findSortingBounds(getTable(table).schema());
         return tableData.computeIfAbsent(rows, _ -> {
-            TableData data = new MemoryTableData(types, List.of(Batches.fromRows(types, rows)));
+            TableData plain = new MemoryTableData(types, List.of(Batches.fromRows(types, rows)));
+            TableData data = hasDictionaries ? new CodedTableData(plain, types, rows) : plain;
             return bounds == null ? data : new FootprintData(data, rows, bounds);
         });
     }

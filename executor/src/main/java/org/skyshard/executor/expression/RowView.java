@@ -51,6 +51,14 @@ public class RowView implements RowBatch, DictionaryFunctions.Source {
         return graph;
     }
 
+    public List<Node> listConjuncts() {
+        return List.of(conjuncts);
+    }
+
+    public Node getColumnNode(int index) {
+        return columns[index];
+    }
+
     /** Returns true if the condition is the constant TRUE. */
     public boolean selectsAllRows() {
         return conjuncts.length == 0;
@@ -65,6 +73,11 @@ public class RowView implements RowBatch, DictionaryFunctions.Source {
     final void selectAvailableRows() {
         graph.pool.resetTextBytes();
         selection = graph.getAvailableRows();
+    }
+
+    /** Keeps the selected rows that are clear in the bitmap. */
+    final void removeRows(long[] bitmap) {
+        selection = graph.getViewRows().setDifference(selection, bitmap, getRowCount());
     }
 
     /** Keeps the selected rows that satisfy conjuncts {@code [first, end)}, and returns true if any remains. */

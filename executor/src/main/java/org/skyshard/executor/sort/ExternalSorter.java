@@ -68,6 +68,11 @@ public final class ExternalSorter implements AutoCloseable {
         return columnCount > MAXIMUM_NARROW_COLUMN_COUNT || bytes > MAXIMUM_SMALL_BUFFER_BYTES;
     }
 
+    @Nullable
+    TopNFilter getFilter() {
+        return filter;
+    }
+
     /** Copies the selected rows. */
     public void add(RowBatch batch) {
         Selection rows = filter == null ? batch.getSelection() : filter.filterRows(batch);

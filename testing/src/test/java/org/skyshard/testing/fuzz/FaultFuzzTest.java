@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.skyshard.executor.fused.FusionPolicy;
 import org.skyshard.planner.FaultInjectingRunner.Fault;
 
 /** The fuzzer's queries with read failures, refusals of memory and cancellations at random points of their scans (WRONG41). */
@@ -34,6 +35,18 @@ class FaultFuzzTest {
     void answersQueriesThatReadRowsSeveralTimesDespiteFaults() throws Exception {
         createFuzzer(FuzzOptions.readProperties(1, 100))
                 .verifyGeneratorRounds(RepeatedReadGenerator::generateQuery, seed -> Fuzzer.createCatalog(seed, false));
+    }
+
+    @Test
+    void answersLightCurveQueriesInGeneratedLoopsDespiteFaults() throws Exception {
+        FusionPolicy policy = FusionPolicy.createForced();
+        new Fuzzer(
+                        FuzzOptions.readProperties(2, 60),
+                        (catalog, _, seed) -> new InProcessEngine(catalog, seed, new PlanFeatures(), faultCounts)
+                                .useFusionPolicy(policy),
+                        System.out)
+                .verifyLightCurveRounds();
+        assertThat(policy.getFusedRowCount()).isPositive();
     }
 
     private Fuzzer createFuzzer(FuzzOptions options) {

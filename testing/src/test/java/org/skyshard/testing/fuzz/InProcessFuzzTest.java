@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.skyshard.executor.fused.FusionPolicy;
 
 /** A short run by default; {@link FuzzOptions} lists the system properties that lengthen it. */
 @Tag("in-process")
@@ -45,5 +46,19 @@ class InProcessFuzzTest {
                         (catalog, _, seed) -> new InProcessEngine(catalog, seed, new PlanFeatures()),
                         System.out)
                 .verifyLightCurveRounds();
+    }
+
+    /** The queries of the previous test, in generated loops wherever those apply. */
+    @Test
+    void answersLightCurveQueriesInGeneratedLoops() throws Exception {
+        FusionPolicy policy = FusionPolicy.createForced();
+        new Fuzzer(
+                        FuzzOptions.readProperties(3, 108),
+                        (catalog, _, seed) ->
+                                new InProcessEngine(catalog, seed, new PlanFeatures()).useFusionPolicy(policy),
+                        System.out)
+                .verifyLightCurveRounds();
+        assertThat(policy.getFusedRowCount()).isPositive();
+        assertThat(policy.getRejectedRowCount()).isPositive();
     }
 }

@@ -51,6 +51,10 @@ public final class ClusterAggregator implements ClusteredOperator.ClusterTransfo
         }
     }
 
+    public AggregateLayout getLayout() {
+        return layout;
+    }
+
     @Override
     public RowBatch transformClusters(RowBatch batch, Clusters clusters, ArrayLease lease) {
         return new ClusteredResultBatch(

@@ -73,6 +73,11 @@ public final class ParentMapping {
         runCount += runs.count();
     }
 
+    /** Returns the row in the parent's batch of each of {@link #getRuns}. */
+    public int[] getRunParents() {
+        return runParents;
+    }
+
     public int getRunCount() {
         return runCount;
     }
@@ -137,7 +142,8 @@ public final class ParentMapping {
         }
     }
 
-    private long[] expandBits(long[] parentBits, long[] childBits) {
+    /** Returns {@code childBits}, in which each child row has the bit of its parent. Requires parents. */
+    public long[] expandBits(long[] parentBits, long[] childBits) {
         return RunKernels.expandBits(parentBits, runParents, runOffsets, runCount, childBits);
     }
 }
