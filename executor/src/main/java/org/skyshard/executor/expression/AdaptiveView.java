@@ -6,12 +6,10 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.executor.expression.graph.InputNode;
 import org.skyshard.executor.expression.graph.Node;
 import org.skyshard.executor.expression.graph.ParentNode;
 import org.skyshard.executor.kernel.Operation;
-import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
 
@@ -27,17 +25,12 @@ public class AdaptiveView {
     private static final double GATHER_NANOS = 0.12;
     private static final double MAXIMUM_FRACTION = 0.5;
 
-    /** After a threshold has left rows in a batch, it is not tested first for up to this many batches. */
-    private static final int MAXIMUM_THRESHOLD_INTERVAL = 16;
-
     private final RowView view;
 
     private final int cheapConjunctCount;
     private double earlyFraction = Double.NaN;
     private double lateFraction;
     private @Nullable CompactGraph compactGraph;
-    private int thresholdInterval;
-    private int batchesUntilThreshold;
 
     public AdaptiveView(RowView view) {
         this.view = view;
@@ -57,7 +50,6 @@ public class AdaptiveView {
     /** Passes the view's rows of the graph's current batch to the consumer, if there are any. */
     public final void pushRows(Operator consumer) {
         view.selectAvailableRows();
-        applyThreshold(consumer);
         for (int conjunct = 0; view.getSelection().getCount() > 0 && !deferRows(conjunct, consumer); conjunct++) {
             if (shouldCompact(conjunct, consumer)) {
                 pushCompactRows(conjunct, consumer);
@@ -74,30 +66,6 @@ public class AdaptiveView {
     /** Returns true if it retains the rows, which satisfy the conjuncts below {@code nextConjunct}, for a later call. */
     boolean deferRows(int nextConjunct, Operator consumer) {
         return false;
-    }
-
-    /** Late in a long scan, the threshold of a top-N rejects whole batches, whose conjuncts then need no evaluation. */
-    private void applyThreshold(Operator consumer) {
-        if (view.getRowCount() < MINIMUM_ROW_COUNT || view.selectsAllRows() || batchesUntilThreshold-- > 0) {
-            return;
-        }
-        int column = consumer.findThresholdColumn();
-        Node key = column < 0 ? null : view.columns[column];
-        boolean rejectsAll = false;
-        if (key != null
-                && Conversions.isFloating(key.type)
-                && !key.canFail
-                && key.nanosPerRow <= CHEAP_CONJUNCT_NANOS) {
-            try (ArrayLease lease = new ArrayLease()) {
-                long[] rejected = lease.takeLongs(Bitmaps.getWordCount(view.getRowCount()));
-                if (consumer.markRejectedRows(key.evaluate(view.getSelection()), view.getRowCount(), rejected)) {
-                    view.removeRows(rejected);
-                }
-            }
-            rejectsAll = view.getSelection().getCount() == 0;
-        }
-        thresholdInterval = rejectsAll ? 0 : Math.min(MAXIMUM_THRESHOLD_INTERVAL, 2 * thresholdInterval + 1);
-        batchesUntilThreshold = thresholdInterval;
     }
 
     private boolean shouldCompact(int nextConjunct, Operator consumer) {

@@ -75,11 +75,6 @@ public class RowView implements RowBatch, DictionaryFunctions.Source {
         selection = graph.getAvailableRows();
     }
 
-    /** Keeps the selected rows that are clear in the bitmap. */
-    final void removeRows(long[] bitmap) {
-        selection = graph.getViewRows().setDifference(selection, bitmap, getRowCount());
-    }
-
     /** Keeps the selected rows that satisfy conjuncts {@code [first, end)}, and returns true if any remains. */
     final boolean applyConjuncts(int first, int end) {
         for (int index = first; index < end && selection.getCount() > 0; index++) {

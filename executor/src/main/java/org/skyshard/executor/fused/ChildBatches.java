@@ -53,11 +53,12 @@ public final class ChildBatches {
     }
 
     /** Begins a span with the graph's current batch, and returns false if no scan should be fused in it. */
-    public boolean beginSpan() {
+    public boolean beginSpan(int scanCount) {
         spanNumber++;
         spanRowCount = 0;
         runs.clear();
-        return graph.getRowCount() >= policy.minimumBatchRowCount
+        return policy.acceptsScans(scanCount)
+                && graph.getRowCount() >= policy.minimumBatchRowCount
                 && policy.acceptsRuns(mapping.getRunCount(), graph.getRowCount());
     }
 

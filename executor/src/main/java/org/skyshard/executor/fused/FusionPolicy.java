@@ -7,6 +7,9 @@ import org.skyshard.executor.loop.LoopCache;
 public final class FusionPolicy {
     private static final int MINIMUM_BATCH_ROW_COUNT = 4096;
 
+    /** The loops gain by sharing results and by touching less memory than the operators. A few scans gain nothing. */
+    private static final int MINIMUM_SCAN_COUNT = 8;
+
     /** The mean length of a batch's runs from which a call for each run is faster than kernels over the whole batch. */
     private static final int MINIMUM_RUN_LENGTH = 64;
 
@@ -39,6 +42,10 @@ public final class FusionPolicy {
     /** Returns the number of rows that they have left to scalar code. */
     public long getRejectedRowCount() {
         return rejectedRowCount.sum();
+    }
+
+    boolean acceptsScans(int scanCount) {
+        return ignoresCost || scanCount >= MINIMUM_SCAN_COUNT;
     }
 
     boolean acceptsRuns(int runCount, int rowCount) {

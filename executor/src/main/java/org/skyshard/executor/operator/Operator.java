@@ -1,7 +1,5 @@
 package org.skyshard.executor.operator;
 
-import org.skyshard.common.vector.ColumnVector;
-
 /** A push-based operator, constructed with its downstream operator. Each call but close propagates downstream. */
 public interface Operator extends AutoCloseable {
     /** Consumes the selected rows. The batch and its arrays are valid only during the call. */
@@ -15,19 +13,6 @@ public interface Operator extends AutoCloseable {
 
     /** Returns true if further input of this unit cannot change the output. */
     default boolean isSatisfied() {
-        return false;
-    }
-
-    /** Returns a column by which {@link #markRejectedRows} may reject rows, or -1. */
-    default int findThresholdColumn() {
-        return -1;
-    }
-
-    /**
-     * Sets the bits of rows that cannot change the output, given the values of {@link #findThresholdColumn} at all rows. Returns false if it has
-     * written no bits.
-     */
-    default boolean markRejectedRows(ColumnVector values, int rowCount, long[] bitmap) {
         return false;
     }
 

@@ -301,7 +301,7 @@ final class ScanPass {
         ChildBatches batches = Objects.requireNonNull(child.childBatches, "childBatches");
         child.graph.beginBatch(batch);
         if (!child.isInSpan) {
-            beginSpan(execution, child, batches.beginSpan());
+            beginSpan(execution, child, batches.beginSpan(child.consumers.size()));
         }
         runConsumers(execution, child);
         if (batches.finishBatch()) {

@@ -68,11 +68,6 @@ public final class ExternalSorter implements AutoCloseable {
         return columnCount > MAXIMUM_NARROW_COLUMN_COUNT || bytes > MAXIMUM_SMALL_BUFFER_BYTES;
     }
 
-    @Nullable
-    TopNFilter getFilter() {
-        return filter;
-    }
-
     /** Copies the selected rows. */
     public void add(RowBatch batch) {
         Selection rows = filter == null ? batch.getSelection() : filter.filterRows(batch);

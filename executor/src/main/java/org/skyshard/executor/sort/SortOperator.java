@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.Batches;
-import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.api.FragmentContext;
 import org.skyshard.executor.operator.Operator;
@@ -43,18 +42,6 @@ public final class SortOperator implements Operator {
         if (!isSatisfied()) {
             sorter.add(batch);
         }
-    }
-
-    @Override
-    public int findThresholdColumn() {
-        TopNFilter filter = sorter.getFilter();
-        return filter == null ? -1 : filter.findThresholdColumn();
-    }
-
-    @Override
-    public boolean markRejectedRows(ColumnVector values, int rowCount, long[] bitmap) {
-        TopNFilter filter = sorter.getFilter();
-        return filter != null && filter.markRejectedRows(values, rowCount, bitmap);
     }
 
     @Override

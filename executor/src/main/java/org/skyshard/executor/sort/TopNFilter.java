@@ -39,19 +39,7 @@ final class TopNFilter {
         threshold = null;
     }
 
-    /** Returns the column of the first key, or -1 while there is no threshold. */
-    int findThresholdColumn() {
-        return getLimitPrefix() == Long.MAX_VALUE || keys.getFirst().getNullsFirst()
-                ? -1
-                : keys.getFirst().getColumn();
-    }
-
-    /** See {@link ThresholdKernels#markRejectedRows}. */
-    boolean markRejectedRows(ColumnVector column, int rowCount, long[] mask) {
-        return ThresholdKernels.markRejectedRows(column, rowCount, keys.getFirst(), getLimitPrefix(), mask);
-    }
-
-    /** Returns the selected rows that precede the threshold. */
+    /** Returns the selected rows that precede the threshold.  */
     Selection filterRows(RowBatch batch) {
         Selection candidates = batch.getSelection();
         long limitPrefix = getLimitPrefix();

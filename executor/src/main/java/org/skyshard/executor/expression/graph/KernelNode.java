@@ -100,11 +100,6 @@ public class KernelNode extends Node {
                 return computeCompact(values, rows, null, previous == null);
             }
         }
-        if (!canFail
-                && OccupiedWords.areSupported(values, type)
-                && rows.getCount() >= kernelDenseFraction * Long.SIZE * rows.countOccupiedWords()) {
-            return OccupiedWords.applyKernel(kernel, values, rows, graph, buffer);
-        }
         return computeCompact(values, rows, previous, previous == null);
     }
 
