@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class LoopCache {
     static final int MAXIMUM_PROGRAM_COUNT = 1024;
 
-    /** Small scans compile nothing. A loop takes a few tenths of a second to compile; see journal/generated-loops.md. */
+    /** Small scans compile nothing. A loop takes up to a second to compile; see journal/generated-loops.md. */
     private static final long COMPILATION_ROW_COUNT = 1 << 23;
 
     private static final int MAXIMUM_PENDING_COUNT = 256;
