@@ -54,6 +54,18 @@ The same mechanism prunes on computed values. One warm run each:
 | Detections of the 20 brightest objects in a cone | 0.30 | 0.09 |
 | Objects around one visit's pointing | 0.53 | 0.08 |
 
-## Not done
-Between 2,000 and a million rows, a routed join reads whole columns of each chunk that it touches. At production size,
-10,000 scattered rows would be faster as page lookups, at the cost of random reads beside the convoy.
+## Many large uploads at once
+Of 40 cross-matches of a million positions, five ran at once, since each job reserved twice its upload in the coordinator's heap until it ended.
+Three workers with reads limited to 8 MiB/s held 5 million objects, and shared four cores with the coordinator and other scans. Single runs:
+
+| change | the last of 40, s | workers' processor time, s | 2,001 IDs; 2,000 IDs, s |
+| --- | --- | --- | --- |
+| 0.5.0, with a pass of 20 s | 172 | 185 | 27.2; 1.7 |
+| jobs release their uploads after planning, and scans get the rows that the index located | 81 | 199 | 46.3; 2.6 |
+| workers store routed rows by chunk; fair queueing of the disk | 55 | 111 | 6.4; 2.8 |
+
+After the first change the workers' 40 join tables spilled, and 80% of their samples were in spilled joins. The page reads of the IDs got one chunk for each of the pass's, until fair queueing replaced the priorities.
+A slice now builds a table of its chunk's rows; the first version's objection to that was a fetch inside the convoy, which a local file avoids. Routed rows carry their chunk in a column that 0.5.0 should ignore.
+
+The coordinator still uses 75 s of processor time, to receive, decode, replicate, read twice and route 40 uploads with a cold JVM. 2,001 IDs still take 2.3 times as long as 2,000; that was not profiled.
+Routed rows still pass through the coordinator's disk, and a synchronous query keeps its upload in the heap. No rolling upgrade was run with these changes.
