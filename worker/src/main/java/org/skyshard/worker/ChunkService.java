@@ -18,6 +18,8 @@ import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.io.HungDisks;
 import org.skyshard.common.io.IoClass;
+import org.skyshard.common.io.IoScheduler;
+import org.skyshard.common.io.PacedRates;
 import org.skyshard.common.io.ScheduledChannel;
 import org.skyshard.exchange.ColumnSetCodec;
 import org.skyshard.exchange.UnitSets;
@@ -25,17 +27,17 @@ import org.skyshard.exchange.partial.PartialFile;
 import org.skyshard.exchange.partial.PartialPacker;
 import org.skyshard.exchange.partial.QueryScopes;
 import org.skyshard.exchange.partial.RowGroupMeasurer;
-import org.skyshard.exchange.protocol.CacheCapacity;
 import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.exchange.protocol.ChunkRowsList;
 import org.skyshard.exchange.protocol.ChunkServiceGrpc;
-import org.skyshard.exchange.protocol.ColumnSets;
 import org.skyshard.exchange.protocol.LocateIdsRequest;
 import org.skyshard.exchange.protocol.MeasureRowGroupsRequest;
 import org.skyshard.exchange.protocol.MeasureRowGroupsResponse;
 import org.skyshard.exchange.protocol.PackPartialsRequest;
 import org.skyshard.exchange.protocol.PersistPartialRequest;
 import org.skyshard.exchange.protocol.PersistPartialResponse;
+import org.skyshard.exchange.protocol.ScanAlignment;
+import org.skyshard.exchange.protocol.ScanResources;
 import org.skyshard.exchange.protocol.TransferOffer;
 import org.skyshard.exchange.protocol.YieldRequest;
 import org.skyshard.exchange.protocol.YieldResponse;
@@ -138,14 +140,19 @@ final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     }
 
     @Override
-    public void setCachedColumns(ColumnSets request, StreamObserver<CacheCapacity> observer) {
+    public void alignScans(ScanAlignment request, StreamObserver<ScanResources> observer) {
         RpcErrors.sendResponse(observer, () -> {
             Map<ColumnKey, Long> bytesByColumn = Maps.transformValues(
-                    ColumnSetCodec.decodeColumns(request),
+                    ColumnSetCodec.decodeColumns(request.getCachedColumns()),
                     byteCount -> byteCount / Math.max(1, request.getWorkerCount()));
             storage.getScanStore().columnCache.selectColumns(bytesByColumn);
-            return CacheCapacity.newBuilder()
-                    .setByteCount(storage.getScanStore().getColumnCacheBytes())
+            PacedRates rates = IoScheduler.getPacedRates();
+            IoScheduler.raiseAtypicalRates(
+                    new PacedRates(request.getPacedBytesPerSecond(), request.getPacedReadsPerSecond()));
+            return ScanResources.newBuilder()
+                    .setCacheBytes(storage.getScanStore().getColumnCacheBytes())
+                    .setPacedBytesPerSecond(rates.bytes())
+                    .setPacedReadsPerSecond(rates.operations())
                     .build();
         });
     }

@@ -3,6 +3,7 @@ package org.skyshard.common.io;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,11 +52,24 @@ public final class IoScheduler {
         }
         registry.accept(
                 "disk_paced_bytes_per_second",
-                () -> sumSchedulers(scheduler -> scheduler.reads.getPacedBytesPerSecond()));
+                () -> sumSchedulers(scheduler -> scheduler.reads.getPacedRates().bytes()));
         registry.accept(
                 "disk_read_busy_nanos",
                 () -> sumSchedulers(scheduler -> scheduler.readTimer.getBusyNanos(System.nanoTime())));
         registry.accept("disk_stalls", () -> sumSchedulers(scheduler -> scheduler.reads.getStallCount()));
+    }
+
+    /** Returns the rates of the paced disk with the most bytes. */
+    public static PacedRates getPacedRates() {
+        return SCHEDULERS_BY_DEVICE.values().stream()
+                .map(scheduler -> scheduler.reads.getPacedRates())
+                .max(Comparator.comparingLong(PacedRates::bytes))
+                .orElse(PacedRates.NONE);
+    }
+
+    /** Lets each disk whose reads are paced far below the rates of the other workers try those. */
+    public static void raiseAtypicalRates(PacedRates typical) {
+        SCHEDULERS_BY_DEVICE.values().forEach(scheduler -> scheduler.reads.raiseIfAtypical(typical));
     }
 
     private static long sumSchedulers(ToLongFunction<IoScheduler> counter) {

@@ -9,7 +9,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Pacing starts when a disk that lookups use has stalled long or often, at the highest rates that it has passed. A stall with another
  * cause, such as a garbage collection, therefore costs little. Only a disk that stalls for much of a second resets those
- * rates. Pacing ends when lookups do.
+ * rates. Pacing ends when lookups do, here and on most other workers, which may share the disk.
+ *
+ * <p>If the stalls go on regardless, another process causes them, and would take the disk from one that keeps lowering its rates.
+ * Pacing then pauses until a time that all processes of the machine share, so that they resume together, at equal rates.
  *
  * <p>Times are in nanoseconds. For one thread at a time.
  */
@@ -20,11 +23,17 @@ final class Pacer {
 
     private static final long MINIMUM_STALL_NANOS = 25 * MILLISECOND;
 
+    /** No disk is limited to fewer operations. A process that makes few requests can meet the stalls that another causes. */
+    private static final double MINIMUM_OPERATION_RATE = 100 / 1e9;
+
     private static final int FREQUENT_STALL_COUNT = 3;
     private static final double THROTTLED_STALL_SHARE = 0.2;
 
     /** A throttled disk stalls again within this time. A single stall is ignored unless it is long. */
     private static final long REPEATED_STALL_NANOS = 500 * MILLISECOND;
+
+    private static final int MAXIMUM_THROTTLED_MEASUREMENT_COUNT = 3;
+    private static final long PAUSE_PERIOD_NANOS = 10_000 * MILLISECOND;
 
     private final UsageHistory bytes = new UsageHistory();
     private final UsageHistory operations = new UsageHistory();
@@ -37,6 +46,9 @@ final class Pacer {
     private long lastStallNanos;
     private double medianServiceNanos = MILLISECOND;
     private long lookupDeadlineNanos;
+    private long peerDeadlineNanos;
+    private long pauseEndNanos;
+    private int throttledMeasurementCount;
     private boolean wasThrottled;
     private boolean hasLongStall;
     private long stallNanos;
@@ -44,12 +56,22 @@ final class Pacer {
     Pacer(long nanos) {
         measurementStartNanos = nanos;
         lookupDeadlineNanos = nanos;
+        peerDeadlineNanos = nanos;
+        pauseEndNanos = nanos;
         lastStallNanos = nanos - REPEATED_STALL_NANOS;
     }
 
-    /** Returns the limit on bytes per second, or 0 if requests are not paced. */
-    long getBytesPerSecond() {
-        return limits == null ? 0 : limits.getBytesPerSecond();
+    /** Returns no rates without recent lookups of this process, so that workers do not keep each other pacing. */
+    PacedRates getRates(long nanos) {
+        return limits == null || nanos - lookupDeadlineNanos >= 0 ? PacedRates.NONE : limits.getRates();
+    }
+
+    /** See {@link RateLimit#raiseIfAtypical}. */
+    void raiseIfAtypical(PacedRates typical, long nanos) {
+        peerDeadlineNanos = typical.bytes() > 0 ? nanos + LOOKUP_TIMEOUT_NANOS : peerDeadlineNanos;
+        if (limits != null) {
+            limits.raiseIfAtypical(typical, nanos);
+        }
     }
 
     long getTotalStallCount() {
@@ -57,7 +79,7 @@ final class Pacer {
     }
 
     long getDelayNanos(long nanos) {
-        return limits == null ? 0 : limits.getDelayNanos(nanos);
+        return limits == null || nanos - pauseEndNanos < 0 ? 0 : limits.getDelayNanos(nanos);
     }
 
     void recordLookup(long byteCount, long nanos) {
@@ -112,7 +134,7 @@ final class Pacer {
 
             history.updatePeakRate(limits == null ? measurementStartNanos : limits.startNanos, nanos);
         }
-        if (nanos - lookupDeadlineNanos >= 0) {
+        if (nanos - lookupDeadlineNanos >= 0 && nanos - peerDeadlineNanos >= 0) {
             limits = null;
         } else if (limits != null && throttled) {
             limits.handleThrottling(
@@ -122,9 +144,15 @@ final class Pacer {
                     nanos);
         } else if (limits == null && (throttled || hasLongStall)) {
             limits = new PacingLimits(
-                    new RateLimit(bytes, Math.max(byteRate, bytes.peakRate), nanos),
-                    new RateLimit(operations, Math.max(operationRate, operations.peakRate), nanos),
+                    new RateLimit(bytes, Math.max(byteRate, bytes.peakRate), 0, nanos),
+                    new RateLimit(
+                            operations, Math.max(operationRate, operations.peakRate), MINIMUM_OPERATION_RATE, nanos),
                     nanos);
+        }
+        throttledMeasurementCount =
+                throttled && measurementStartNanos - pauseEndNanos >= 0 ? throttledMeasurementCount + 1 : 0;
+        if (throttledMeasurementCount >= MAXIMUM_THROTTLED_MEASUREMENT_COUNT) {
+            pauseEndNanos = Math.ceilDiv(nanos + 2 * MEASUREMENT_NANOS, PAUSE_PERIOD_NANOS) * PAUSE_PERIOD_NANOS;
         }
         wasThrottled = throttled;
         hasLongStall = false;

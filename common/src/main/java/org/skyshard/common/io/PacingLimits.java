@@ -36,8 +36,13 @@ final class PacingLimits {
         refillBucket(nanos);
     }
 
-    long getBytesPerSecond() {
-        return (long) (bytes.getRate() * 1e9);
+    PacedRates getRates() {
+        return new PacedRates((long) (bytes.getRate() * 1e9), (long) (operations.getRate() * 1e9));
+    }
+
+    void raiseIfAtypical(PacedRates typical, long nanos) {
+        bytes.raiseIfAtypical(typical.bytes() / 1e9, nanos);
+        operations.raiseIfAtypical(typical.operations() / 1e9, nanos);
     }
 
     long getDelayNanos(long nanos) {

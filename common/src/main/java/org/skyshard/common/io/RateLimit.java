@@ -19,10 +19,13 @@ final class RateLimit {
     private static final double CONFIRMATION_RATIO = 1.15;
     private static final double REDUCTION = 0.97;
     private static final double MINIMUM_PEAK_SHARE = 0.99;
+    private static final double ATYPICAL_SHARE = 0.8;
+    private static final double FALLBACK_RATIO = 1.3;
     private static final double INITIAL_STEP = 0.01;
     private static final double STEP_GROWTH = 1.4;
 
     final UsageHistory history;
+    private final double minimumCapacity;
     private double capacity;
     private double rate;
 
@@ -34,13 +37,18 @@ final class RateLimit {
     private long stallNanos;
     private long readyNanos;
     private long dispatchNanos;
+    private long raiseNanos;
+    private long raiseIntervalNanos;
+    private double unraisedRate;
 
-    RateLimit(UsageHistory history, double capacity, long nanos) {
+    RateLimit(UsageHistory history, double capacity, double minimumCapacity, long nanos) {
+        this.minimumCapacity = minimumCapacity;
         this.history = history;
         setCapacity(capacity);
         stallNanos = nanos;
         readyNanos = nanos;
         dispatchNanos = nanos;
+        raiseNanos = nanos;
     }
 
     double getRate() {
@@ -118,9 +126,25 @@ final class RateLimit {
         }
     }
 
+    /**
+     * Raises a limit that is far below {@code typicalRate} to it. Processes that share a disk each keep the rate that they had at the
+     * last stall, so their shares drift apart. The stalls that follow lower all their limits in proportion. A disk that really is slower
+     * falls back, and is tried again at doubling intervals.
+     */
+    void raiseIfAtypical(double typicalRate, long nanos) {
+        if (rate < ATYPICAL_SHARE * typicalRate && nanos - raiseNanos >= raiseIntervalNanos) {
+            raiseIntervalNanos = Math.max(rate / unraisedRate, unraisedRate / rate) < FALLBACK_RATIO
+                    ? Math.clamp(2 * raiseIntervalNanos, MINIMUM_HOLD_NANOS, MAXIMUM_HOLD_NANOS)
+                    : 0;
+            raiseNanos = nanos;
+            unraisedRate = rate;
+            setCapacity(typicalRate / UTILIZATION);
+        }
+    }
+
     private void setCapacity(double newCapacity) {
-        capacity = newCapacity;
-        rate = UTILIZATION * newCapacity;
+        capacity = Math.max(minimumCapacity, newCapacity);
+        rate = UTILIZATION * capacity;
         step = INITIAL_STEP;
     }
 }

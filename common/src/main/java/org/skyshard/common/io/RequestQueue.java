@@ -83,10 +83,19 @@ final class RequestQueue {
         }
     }
 
-    long getPacedBytesPerSecond() {
+    PacedRates getPacedRates() {
         lock.lock();
         try {
-            return pacer.getBytesPerSecond();
+            return pacer.getRates(System.nanoTime());
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    void raiseIfAtypical(PacedRates typical) {
+        lock.lock();
+        try {
+            pacer.raiseIfAtypical(typical, System.nanoTime());
         } finally {
             lock.unlock();
         }

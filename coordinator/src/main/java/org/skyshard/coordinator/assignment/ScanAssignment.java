@@ -49,7 +49,7 @@ public final class ScanAssignment extends AssignmentServiceGrpc.AssignmentServic
     private final RpcChannels channels;
     private final ChunkOwners owners = new ChunkOwners();
     private final ColumnSelector selector = new ColumnSelector();
-    private final ColumnPublisher publisher;
+    private final WorkerAligner aligner;
     private final Map<String, AssignmentCursor> cursorsByPeer = new ConcurrentHashMap<>();
 
     // This object's lock guards these two.
@@ -63,7 +63,7 @@ public final class ScanAssignment extends AssignmentServiceGrpc.AssignmentServic
         this.localNode = localNode;
         this.membership = membership;
         this.channels = channels;
-        publisher = new ColumnPublisher(channels);
+        aligner = new WorkerAligner(channels);
     }
 
     public ChunkOwners getOwners() {
@@ -139,11 +139,11 @@ public final class ScanAssignment extends AssignmentServiceGrpc.AssignmentServic
             // A follower's counts decay here too.
             List<NodeInfo> workers = membership.getWorkers();
             Map<ColumnKey, Long> previous = cachedColumns;
-            long capacityBytes = publisher.estimateCapacityBytes(workers);
+            long capacityBytes = aligner.estimateCapacityBytes(workers);
             Map<ColumnKey, Long> selected = selector.selectColumns(capacityBytes, previous.keySet());
             if (leads) {
                 cachedColumns = capacityBytes < 0 ? previous : selected;
-                publisher.publishColumns(workers, cachedColumns, !cachedColumns.equals(previous));
+                aligner.alignWorkers(workers, cachedColumns, !cachedColumns.equals(previous));
             }
         }
     }

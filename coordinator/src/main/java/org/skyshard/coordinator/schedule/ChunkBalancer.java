@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.coordinator.assignment.ChunkOwners;
 import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TransferOffer;
@@ -22,6 +23,8 @@ final class ChunkBalancer {
 
     /** A peer with other work is offered only this long after half of the workers have finished, which is beyond their usual noise. */
     private static final long BUSY_PEER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private static final double MINIMUM_LATE_SHARE = 0.05;
 
     /** The tasks of a stage that one worker has finished. */
     private record Pace(long busyNanos, int chunkCount) {
@@ -77,11 +80,24 @@ final class ChunkBalancer {
         environment.getWorkerLoads().recordBacklog(task.getNodeId(), backlogNanos, task.eventNanos);
     }
 
-    void recordMove(StageExecution stage, RoaringBitmap chunks, String successorId) {
-        environment
-                .getWorkerLoads()
-                .getOwners()
-                .recordMove(query.getSource(stage).passKey(), chunks, successorId, environment.getNanos());
+    /** The worker stays the owner of one chunk, since it gets chunks back only after it has finished a task. */
+    void recordMove(Task task, RoaringBitmap chunks, String successorId) {
+        StageSource source = query.getSource(task.stage);
+        ChunkOwners owners = environment.getWorkerLoads().getOwners();
+        RoaringBitmap others = RoaringBitmap.and(
+                source.replicas().getChunks(task.getNodeId()),
+                Objects.requireNonNull(query.stageChunks().get(task.stage.id)).chunks());
+        others.andNot(chunks);
+        boolean ownsOtherChunk = others.stream()
+                .anyMatch(chunk -> task.getNodeId()
+                        .equals(Objects.requireNonNullElseGet(
+                                owners.findOwner(source.passKey(), chunk),
+                                () -> source.replicas().getWorkers(chunk).getFirst())));
+        owners.recordMove(
+                source.passKey(),
+                ownsOtherChunk ? chunks : chunks.limit(Math.max(0, chunks.getCardinality() - 1)),
+                successorId,
+                environment.getNanos());
     }
 
     /** Makes the offers that have become due, and gives the workers that have returned their pending chunks back. */
@@ -103,7 +119,12 @@ final class ChunkBalancer {
     private void offerPeers(StageExecution stage, StageState state) {
         long nanos = environment.getNanos();
         TransferOffers offers = environment.getWorkerLoads().getOffers();
-        boolean allowsBusyPeers = state.isHalfFinished && nanos - state.halfFinishedNanos >= BUSY_PEER_DELAY_NANOS;
+        // The less budget is left, the fewer of the last workers may use it.
+        double lateShare = Math.max(MINIMUM_LATE_SHARE, Math.pow(1 - offers.getUsedBudgetShare(nanos), 3) / 2);
+        int lateCount = stage.countBusyNodes();
+        boolean allowsBusyPeers = state.isHalfFinished
+                && nanos - state.halfFinishedNanos >= BUSY_PEER_DELAY_NANOS
+                && lateCount <= Math.ceil(lateShare * (lateCount + state.pacesByWorker.size()));
         if (!allowsBusyPeers && !state.hasIdleWorker
                 || Math.abs(nanos - state.checkNanos) < MINIMUM_INTERVAL_NANOS
                 || !offers.hasTransferBudget(nanos)) {

@@ -238,7 +238,7 @@ public final class QueryExecution {
         } else if (!returned.getSuccessorId().isEmpty()) {
             dispatcher.transferChunks(task.stage, units, returned.getSuccessorId());
             if (returned.getLasting()) {
-                balancer.recordMove(task.stage, units, returned.getSuccessorId());
+                balancer.recordMove(task, units, returned.getSuccessorId());
             }
         }
     }

@@ -31,7 +31,7 @@ public final class Task {
     /** The part of the task's inline limit that it has not used, and that is reserved for it. */
     long reservedInlineBytes;
 
-    /** The time of the start, or of the last hedge of an interactive task. */
+    /** The time of the start, of the last hedge of an interactive task, or at which a scan's task was first among its last. */
     long hedgeNanos;
 
     /** See {@link ChunkBalancer}. */

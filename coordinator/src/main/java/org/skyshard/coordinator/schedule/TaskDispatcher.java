@@ -30,6 +30,11 @@ final class TaskDispatcher {
 
     private static final int ELAPSED_PER_SILENCE = 20;
 
+    /** A task is very late once it has been among the last for this time, and for this share of its scan's time. */
+    private static final long MINIMUM_VERY_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+    private static final int ELAPSED_PER_LATENESS = 8;
+
     private final SchedulerContext context;
     private final QuerySpecification query;
     private final SchedulerSettings settings;
@@ -228,7 +233,7 @@ final class TaskDispatcher {
     }
 
     /**
-     * Duplicates the last chunks of a scan on idle replicas, since a slow worker cannot yield the ones that it has begun. The
+     * Duplicates the last chunks of a scan on idle replicas, or on any once the task is very late, since a slow worker cannot yield the ones that it has begun. The
      * ledger keeps whichever result arrives first.
      */
     void duplicateIfLast(Task task) {
@@ -243,6 +248,7 @@ final class TaskDispatcher {
         // The first call only notes the task, so that one that is about to finish is left alone.
         if (!task.reportedSlow) {
             task.reportedSlow = true;
+            task.hedgeNanos = environment.getNanos();
             return;
         }
         long nanos = environment.getNanos();
@@ -250,10 +256,12 @@ final class TaskDispatcher {
         if (elapsedNanos > SHORT_SCAN_NANOS && nanos - task.partialNanos < elapsedNanos / ELAPSED_PER_SILENCE) {
             return;
         }
+        boolean isVeryLate = nanos - task.hedgeNanos
+                > Math.max(MINIMUM_VERY_LATE_NANOS, (nanos - stage.startNanos) / ELAPSED_PER_LATENESS);
         Assignment assignment = assigner.assign(
                 stage,
                 RoaringBitmap.and(task.remainingUnits, ledger.getMissingUnits()),
-                node -> environment.getWorkerLoads().estimateBacklogNanos(node, nanos) == 0
+                node -> (isVeryLate || environment.getWorkerLoads().estimateBacklogNanos(node, nanos) == 0)
                         && !stage.hasTaskOn(node)
                         && !stage.failedLinks.isAvoided(node));
         if (assignment.unassignedUnits().isEmpty()) {

@@ -31,6 +31,7 @@ final class TaskRequests {
     private final ByteString encodedStage;
     private final ByteString outputKey;
     private final int taskCount;
+    private final long scanAgeNanos;
     private final boolean computesRowChecksum;
     private final boolean coalescesUnits;
     private final double inlineBytesPerUnit;
@@ -49,6 +50,8 @@ final class TaskRequests {
                         ? OutputKeys.computeKey(query, stage)
                         : ByteString.EMPTY;
         this.taskCount = taskCount;
+        this.scanAgeNanos =
+                stage.startedUnits.isEmpty() ? 0 : context.environment().getNanos() - stage.startNanos;
         this.computesRowChecksum = stage.needsRowChecksum();
         this.coalescesUnits = !query.interactive()
                 && !stage.isChunkStage()
@@ -95,11 +98,7 @@ final class TaskRequests {
             request.setForeignChunks(UnitSets.encode(foreignChunks));
         }
         if (stage.isChunkStage() && !query.interactive()) {
-            request.setRegional(query.getSource(stage).regional())
-                    .setScanAgeNanos(
-                            stage.startedUnits.isEmpty()
-                                    ? 0
-                                    : context.environment().getNanos() - stage.startNanos);
+            request.setRegional(query.getSource(stage).regional()).setScanAgeNanos(scanAgeNanos);
         }
         int groupSize = stage.getGroupSize();
         RoaringBitmap groups = groupSize == 1

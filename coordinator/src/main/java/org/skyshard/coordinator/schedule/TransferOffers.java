@@ -35,6 +35,11 @@ final class TransferOffers {
         return budgetRefillNanos < nanos + TRANSFER_BURST_NANOS;
     }
 
+    /** Returns the share of the burst that recent transfers have used; over 1 if there is no budget. */
+    synchronized double getUsedBudgetShare(long nanos) {
+        return (double) (Math.max(budgetRefillNanos, nanos) - nanos) / TRANSFER_BURST_NANOS;
+    }
+
     synchronized boolean isOfferDue(String passKey, String workerId, long nanos) {
         return nanos - nextOfferNanos.getOrDefault(new Key(passKey, workerId), nanos) >= 0;
     }

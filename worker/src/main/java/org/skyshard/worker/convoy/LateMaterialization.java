@@ -35,6 +35,11 @@ final class LateMaterialization {
     /** Up to this share of its bytes, a task is in the shared pass during its trials, which then delay it by nothing. */
     private static final double MAXIMUM_SPECULATIVE_SHARE = 0.5;
 
+    /** A later task of a scan has no prefilters if it is this small, and if so many other scans share its columns. */
+    private static final int MAXIMUM_TRANSFERRED_CHUNK_COUNT = 4;
+
+    private static final double MAXIMUM_TRANSFERRED_COST_SHARE = 0.19;
+
     /** The rows that a chunk's prefilters have left, and the cost of reading them. */
     record Selection(SelectedRows rows, double cost) {
         static final Selection ALL = new Selection(SelectedRows.ALL, 1);
@@ -93,6 +98,12 @@ final class LateMaterialization {
         ReleaseReader reader = task.reader;
         SelectiveScans scans =
                 new SelectiveScans(reader.store(), reader.sizes(), reader.manifest(), reader.sliceTable());
+        // The scans of a transfer share their chunk's read only if they join the convoy together.
+        if (task.running.getRequest().getScanAgeNanos() > 0
+                && task.chunkCount <= MAXIMUM_TRANSFERRED_CHUNK_COUNT
+                && computeCostShare(scans, columns) <= MAXIMUM_TRANSFERRED_COST_SHARE) {
+            return null;
+        }
         PrefilterPlanner planner = new PrefilterPlanner(task.running, scans, task.allRows.demand);
         double costShare = computeCostShare(scans, columns);
         double byteShare = scans.store().columnSharing.computeByteShare(columns);
