@@ -54,5 +54,6 @@ The tests thus used about 0.6 cores for each JVM, so the default became one JVM 
 Next, if needed: `LargePageLoadTest` (638 s) and `ThresholdFuzzTest` (365 s, one method) bound the run from below, and class data sharing would shorten the starts of the nodes.
 
 A second run, in 9 JVMs on a saturated machine, took 29:22. In it `LargePageLoadTest` exceeded the timeout of 20 minutes for one JVM: reading the keys of its version 2 file
-took 1,090 s, while the whole test had taken 115 s in the first run. The worker, with a heap of 256 MB, used a full core meanwhile. The cause is open.
+took 1,090 s, while the whole test had taken 115 s in the first run. It recurred on four cores, where every sample of the unit was in `DirectByteBuffer.get`, which `PlainTranscoder` called for each byte of a BYTE_STREAM_SPLIT page.
+It now copies windows of 32 KiB, and that case took 117 s in one run. Why the call is that slow in only some JVMs, which here use only C1, is not known.
 The runner killed that JVM at once, which left its nodes running; it now lets the shutdown hooks run first.

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Converts the values of a page to the encoding PLAIN, one at a time. It takes neither Booleans nor dictionary indexes. */
 final class PlainTranscoder {
     private static final int INT96_BYTES = 12;
+    private static final int WINDOW_BYTES = 32 << 10;
 
     private final ColumnSchema column;
     private final Encoding encoding;
@@ -27,6 +28,9 @@ final class PlainTranscoder {
 
     /** Starts with the previous value. */
     private byte[] value = new byte[1024];
+
+    /** For BYTE_STREAM_SPLIT, a range of each stream that includes {@link #valueIndex}. */
+    private byte[] window = new byte[0];
 
     private int valueIndex;
 
@@ -63,15 +67,30 @@ final class PlainTranscoder {
                 }
                 copyBytes(prefixLength, suffixLength, output);
             }
-            case BYTE_STREAM_SPLIT -> {
-                int valueCount = values.limit() / getValueBytes();
-                for (int stream = 0; stream < getValueBytes(); stream++) {
-                    output.write(values.get(stream * valueCount + Objects.checkIndex(valueIndex, valueCount)));
-                }
-                valueIndex++;
-            }
+            case BYTE_STREAM_SPLIT -> copySplitValue(output);
             default -> copyBytes(0, getValueBytes(), output);
         }
+    }
+
+    /** Reads the streams in windows: single bytes of a mapped page were very slow in some JVMs (journal/test-time.md). */
+    private void copySplitValue(ByteArrayOutputStream output) {
+        int valueBytes = getValueBytes();
+        int valueCount = values.limit() / valueBytes;
+        int windowLength = Math.clamp(WINDOW_BYTES / valueBytes, 1, Math.max(1, valueCount));
+        int windowIndex = Objects.checkIndex(valueIndex, valueCount) % windowLength;
+        if (valueIndex == 0) {
+            window = new byte[windowLength * valueBytes];
+            value = new byte[valueBytes];
+        }
+        for (int stream = 0; stream < valueBytes; stream++) {
+            if (windowIndex == 0) {
+                int byteCount = Math.min(windowLength, valueCount - valueIndex);
+                values.get(stream * valueCount + valueIndex, window, stream * windowLength, byteCount);
+            }
+            value[stream] = window[stream * windowLength + windowIndex];
+        }
+        output.write(value, 0, valueBytes);
+        valueIndex++;
     }
 
     private int getValueBytes() {
