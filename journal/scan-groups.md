@@ -1,5 +1,7 @@
 # From two passes to little more than one
 
+These groups were later replaced by a fair queue: see [scan-assignment.md](scan-assignment.md).
+
 **Problem.** With a page cache of a tenth, 1b0bcfa completed 11,400 to 12,100 scans per hour on the production profile. The goal needs 15,000 to 20,000.
 
 ## Where the bytes went
