@@ -65,3 +65,38 @@ All runs are on the same machines and single. Seconds are the slowest client's. 
 | the same, second run | **138.0** | | |
 | pacers pause; graded offers; no prefilters in small transfers (after 87 s of warm-up) | 118.6 | 2,020 | **85-123**; 120-188 |
 | the same, second run, with one disk at a quarter of its speed | 108.1 | 1,880 | 47-59; 93-139 |
+| the same, fourth run; a machine is destroyed after 45 s | 113.8 | 1,920 | 140-176; 244-404 |
+
+| the peak: 1,280 scans, 400 at once, 5,000 queries per second | seconds | bytes for each detection and scan | p99 of one row by ID; of ID lists, ms |
+| --- | --- | --- | --- |
+| 68db5a18 | 200.3 | 1.05 | 83-95; 159-189 |
+| the last build, third run | 164.5 | 0.67 | **379-424; 765-875** |
+
+The lookups' tail in the last two runs comes from one of the three coordinators. During the peak its median was 44 to 63 ms, of which workers took 2.5; the others' was 6 to 8, as on 68db5a18,
+and their p99 for each minute 48 to 100 ms, except once 458. A minute later, other tenants took 46% of that machine's processor time, and 1 to 4% of the others'. That is the likely cause, but no run confirms it.
+
+The runs of the last build differ in more than the fault: each later run has warmer JVMs, and repeats a list for which the cached columns were selected. So they show that a fault costs little,
+and not how little. The results of all 640 scans equalled those of 68db5a18 in each of its three runs of that list.
+The last build had the first version of [prefilters](filters-first.md), and no generated loops.
+On 30 workers with shared disks, on other machines, the first version took 148.9 s, and 111.4 s once it no longer saw slow seeks and the scans of a transfer shared their read.
+
+**The collapse.** A paced worker beside an unpaced one takes the other's stalls for its own, and lowers its rate without end: to 10 operations per second. A worker is unpaced when its lookups
+are all cached. `SharedDiskPacerTest` reproduces this with 159, 8 and 8 MB/s. A pacer now pauses when its reductions do not end the stalls, which gives 80, 49 and 48.
+
+## Where the time goes now
+| | 68db5a18 | now |
+| --- | --- | --- |
+| the list | 155 s | 108 to 119 s, with or without a fault |
+| its bytes at the disks' limit of 18.9 GB/s | 136 s | 100 to 107 s |
+| idle disks: the start, which the processors limit, and the end | 19 s | 8 to 12 s |
+| the model's limit for whole passes | 98 to 100 s | 98 to 100 s |
+
+At the peak, the work spread evenly needs 121 s of the workers' processors and 118 s of their disks, and takes 165.
+Otherwise, scheduling has 10 to 20% left. Twice the throughput of 68db5a18 needs fewer bytes for each pass, and then less processor time: in the run with new JVMs, the workers' time was 109 s.
+
+## Left to try
+- One pacer for each shared disk, instead of three that compete.
+- The peak's tail: the last tenth of the chunks takes 13 to 20 s.
+- Narrower encodings of the most-read detection columns, and stored aggregates of light curves.
+- Prefilters read without sharing: 8,400 reads for each worker and about 10% of its processor time. Charge them the marginal cost of the pass.
+- Transfers used 1,300 of the coordinators' budget of 1,500 tasks per second. One message could move all scans of a chunk.
