@@ -94,6 +94,11 @@ are all cached. `SharedDiskPacerTest` reproduces this with 159, 8 and 8 MB/s. A 
 At the peak, the work spread evenly needs 121 s of the workers' processors and 118 s of their disks, and takes 165.
 Otherwise, scheduling has 10 to 20% left. Twice the throughput of 68db5a18 needs fewer bytes for each pass, and then less processor time: in the run with new JVMs, the workers' time was 109 s.
 
+## Cached data
+On 32 cores, a default cluster had `release generate --wide --objects 400000`, and ran 800 `science-held-out` scans, 80 at once, beside 500 queries per second, after 400 others.
+In alternating runs, 68db5a18 completed 314, 328 and 339 thousand scans per hour, and 24121c11 completed 289, 333 and 308: a ratio of medians of **0.94**.
+24121c11 also has prefilters, kept rows and generated loops. Which change costs this is unknown, and the slowest run waited the longest for its host's processors.
+
 ## Left to try
 - One pacer for each shared disk, instead of three that compete.
 - The peak's tail: the last tenth of the chunks takes 13 to 20 s.
