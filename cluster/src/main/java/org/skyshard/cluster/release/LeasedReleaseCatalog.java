@@ -214,6 +214,11 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     }
 
     @Override
+    public int countUnavailableUnits(String releaseName) {
+        return reporter.countUnavailableUnits(releaseName);
+    }
+
+    @Override
     public List<NodeInfo> getPlacementWorkers() {
         return services.membership().getWorkers().stream()
                 .filter(worker -> !isDraining(worker.id()))

@@ -57,6 +57,9 @@ public interface ReleaseCatalog {
     /** Returns the verified replicas as of the last poll of the workers, which is a few seconds old at most. */
     ReplicationReport getReplicationReport();
 
+    /** Returns the number of units without a verified replica. A new poll confirms any, since the last one may precede the release's staging. */
+    int countUnavailableUnits(String releaseName);
+
     /** Returns the live workers that new releases are placed on, which excludes draining workers. */
     List<NodeInfo> getPlacementWorkers();
 

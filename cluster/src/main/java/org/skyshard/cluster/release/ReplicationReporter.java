@@ -109,6 +109,22 @@ final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServic
         return lastReport;
     }
 
+    /** See {@link ReleaseCatalog#countUnavailableUnits}. */
+    int countUnavailableUnits(String releaseName) {
+        if (countUnavailableUnits(lastReport, releaseName) == 0) {
+            return 0;
+        }
+        CatalogSnapshot snapshot = snapshots.get();
+        return countUnavailableUnits(updateReport(snapshot, monitor.refreshWorkers()), releaseName);
+    }
+
+    private static int countUnavailableUnits(ReplicationReport report, String releaseName) {
+        return report.getReleasesList().stream()
+                .filter(replication -> replication.getName().equals(releaseName))
+                .mapToInt(ReleaseReplication::getUnavailableUnitCount)
+                .sum();
+    }
+
     synchronized ReplicationReport updateReport(CatalogSnapshot snapshot, ReplicaMonitor.PollResult poll) {
         List<NodeInfo> liveWorkers = membership.getWorkers();
         List<Object> inputs = List.of(

@@ -170,10 +170,7 @@ final class LoadJob {
 
     /** Returns why a new load with the same manifest and options could give other rows than {@code existing} has, or null. */
     private @Nullable String findDifference(ReleaseStatus existing) {
-        int unavailableCount = catalog.getReplicationReport().getReleasesList().stream()
-                .filter(replication -> replication.getName().equals(name))
-                .mapToInt(replication -> replication.getUnavailableUnitCount())
-                .sum();
+        int unavailableCount = catalog.countUnavailableUnits(name);
         if (unavailableCount > 0) {
             return unavailableCount
                     + " of its chunks and index shards have no available replica ('skyshard cluster health' names the workers to start)";
