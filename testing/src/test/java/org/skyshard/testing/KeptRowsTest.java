@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -111,6 +112,17 @@ class KeptRowsTest {
         double median = computeMedian(KeptRowsTest::isSelected);
         assertThat(fetchValue(id)).isEqualTo((double)
                 rows.stream().filter(row -> row.mjd() > median).count());
+    }
+
+    /** The scan that would compare with the median has no chunk, so the median's stages never run. */
+    @Test
+    void finishesIfNoStageNeedsTheRows() {
+        String id = submitJob("SELECT COUNT(*) FROM object WHERE dec BETWEEN 95 AND 96 AND ra > ("
+                + createMedianQuery(SELECTION) + ")");
+
+        assertThat(CompletableFuture.supplyAsync(() -> fetchValue(id)))
+                .succeedsWithin(TIMEOUT)
+                .isEqualTo(0.0);
     }
 
     private static boolean isSelected(Row row) {

@@ -49,10 +49,10 @@ final class KeptRowsMonitor {
         return deferredIds.get(stage.id);
     }
 
-    /** Returns true if PENDING rows exceed their budget, or if all are complete and no task would be lost. */
+    /** Returns true if PENDING rows exceed their budget or are not needed, or if all are complete and no task would be lost. */
     boolean needsNewPlan() {
         return !pendingStages.isEmpty()
-                && (keptRows.stream().anyMatch(this::exceedsBudget)
+                && (keptRows.stream().anyMatch(this::mustAbandon)
                         || (pendingStages.stream().allMatch(StageExecution::isComplete)
                                 && stages.stream().allMatch(stage -> stage.tasks.isEmpty())));
     }
@@ -73,24 +73,32 @@ final class KeptRowsMonitor {
                             .sum())
                     .build();
         }
-        return exceedsBudget(rows)
+        return mustAbandon(rows)
                 ? rows.toBuilder().setState(KeptRows.State.ABANDONED).build()
                 : rows;
     }
 
+    private boolean mustAbandon(KeptRows rows) {
+        return rows.getState() == KeptRows.State.PENDING && (exceedsBudget(rows) || isNeverComputed(rows));
+    }
+
+    /** A consumer without any chunk is complete from the start, so no task of its inputs runs. */
+    private boolean isNeverComputed(KeptRows rows) {
+        return listStages(rows).stream().anyMatch(stage -> !stage.needed && !stage.isComplete());
+    }
+
     /** Only chunk stages count, since the input of any other has already been stored. */
     private boolean exceedsBudget(KeptRows rows) {
-        return rows.getState() == KeptRows.State.PENDING
-                && listStages(rows).stream().anyMatch(stage -> {
-                    double chunkShare = (double) stage.getLedger().getAcceptedCount()
-                            / stage.getLedger().getPlannedCount();
-                    double budgetShare = chunkShare < COMMITTED_CHUNK_SHARE
-                            ? Math.max(MINIMUM_BUDGET_SHARE, chunkShare)
-                            : MAXIMUM_BUDGET_SHARE;
-                    return stage.isChunkStage()
-                            && !stage.isComplete()
-                            && (double) stage.getByteCount() > budgetShare * (double) rows.getByteBudget();
-                });
+        return listStages(rows).stream().anyMatch(stage -> {
+            double chunkShare = (double) stage.getLedger().getAcceptedCount()
+                    / stage.getLedger().getPlannedCount();
+            double budgetShare = chunkShare < COMMITTED_CHUNK_SHARE
+                    ? Math.max(MINIMUM_BUDGET_SHARE, chunkShare)
+                    : MAXIMUM_BUDGET_SHARE;
+            return stage.isChunkStage()
+                    && !stage.isComplete()
+                    && (double) stage.getByteCount() > budgetShare * (double) rows.getByteBudget();
+        });
     }
 
     private List<StageExecution> listStages(KeptRows rows) {
