@@ -59,6 +59,8 @@ public final class PollingExecutor implements Executor {
             throw new UncheckedIOException(e);
         }
         CoarseTimer.addCheck(this::checkProgress);
+        // The threads start as active ones, for which execute requests no ticks.
+        CoarseTimer.requestTicks();
         for (int index = 0; index < threadCount; index++) {
             Thread.ofPlatform()
                     .daemon()
