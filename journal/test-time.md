@@ -57,3 +57,7 @@ A second run, in 9 JVMs on a saturated machine, took 29:22. In it `LargePageLoad
 took 1,090 s, while the whole test had taken 115 s in the first run. It recurred on four cores, where every sample of the unit was in `DirectByteBuffer.get`, which `PlainTranscoder` called for each byte of a BYTE_STREAM_SPLIT page.
 It now copies windows of 32 KiB, and that case took 117 s in one run. Why the call is that slow in only some JVMs, which here use only C1, is not known.
 The runner killed that JVM at once, which left its nodes running; it now lets the shutdown hooks run first.
+
+## Slow reads of mapped pages with only the first compiler
+`LargePageLoadTest` sometimes took over 1,000 s for a load of 30 s. In all five samples of such a worker, the thread was in `Buffer.session()`, under a single-byte read of a mapped buffer.
+Test nodes run with `-XX:TieredStopAtLevel=1`, and the reader was unchanged since 68db5a18. Reading byte-stream-split pages in windows makes far fewer such calls. Why they become slow is unknown.

@@ -117,8 +117,8 @@ class KeptRowsTest {
     /** The scan that would compare with the median has no chunk, so the median's stages never run. */
     @Test
     void finishesIfNoStageNeedsTheRows() {
-        String id = submitJob("SELECT COUNT(*) FROM object WHERE dec BETWEEN 95 AND 96 AND ra > ("
-                + createMedianQuery(SELECTION) + ")");
+        String id = submitJob(
+                "SELECT COUNT(*) FROM object WHERE object_id = -1 AND ra > (" + createMedianQuery(SELECTION) + ")");
 
         assertThat(CompletableFuture.supplyAsync(() -> fetchValue(id)))
                 .succeedsWithin(TIMEOUT)
