@@ -6,6 +6,16 @@ Vector API loop for each scan had measured 1.7 to 2.3 times the speed. The goal 
 **The goal was missed.** A general and exact version of that design gains nothing by itself. What gains is sharing its results between scans, and larger batches.
 On a cluster, that is 4 to 11% on the `main` templates, and **nothing on the held-out ones**.
 
+## Removed
+The commit "Remove the generated loops" deletes this design, which is in 7192d107 and f662525c. It keeps the larger batches. The criterion was a gain of 10% on scans that do not repeat a template.
+One thread scanned 5 to 10 million cached detections with AVX-512, and the builds alternated slice by slice on one core of a busy machine. In ns for each detection:
+
+| list | with the loops | without |
+| --- | --- | --- |
+| 32 scans of different shapes that no tuning had seen | 192, 149, 120, 140, 144 | 183, 143, 117, 138, 141 |
+| `science`, 80 scans | 130, 130, 135, 140, 157 | 134, 135, 136, 143, 163 |
+| `science`, 400 scans | 603, 536, 561 | 628, 564, 573 |
+
 ## Result on a cluster
 A default cluster on 32 quiet cores with only AVX2 had 64,000 objects, or about 80 million cached detections. The builds were 68db5a18, and that commit with only these changes.
 Each of three alternating runs warmed up on 2,000 `held-out` and 1,200 `main` scans, and timed three lists of each size. DuckDB confirmed one scan of each template of each run's last `held-out` list.
@@ -19,10 +29,9 @@ Each of three alternating runs warmed up on 2,000 `held-out` and 1,200 `main` sc
 
 The first run of 68db5a18 waited for the host's processors. The held-out templates were run only for this table, and were not profiled. With 400 `main` scans, the passes alone take
 about 450 of these 800 ns (see below, on another such machine), so the costs outside them matter as much as the loops. AVX-512, wide rows, short light curves and lookups were not measured on a cluster.
-If later mixes show no gain either, remove the two packages: only `ScanPass`, `GroupSink` and `NumericStates` connect them to the operators.
 
 ## Design
-The packages are `executor.loop` and `executor.fused`.
+The packages were `executor.loop` and `executor.fused`.
 
 - A `FusedScan` replaces a view of a child table and its aggregate, if that has only counts, moments and extrema of expressions that cannot fail.
   The graph still evaluates the conditions and every function that is more than one IEEE operation, so their kernels remain the only definition.

@@ -21,7 +21,6 @@ import org.skyshard.executor.api.MemoryBudget;
 import org.skyshard.executor.api.MemorySource;
 import org.skyshard.executor.api.OutputSink;
 import org.skyshard.executor.api.SharedScan;
-import org.skyshard.executor.fused.FusionPolicy;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.plan.Stage;
 
@@ -50,12 +49,11 @@ public final class FaultInjectingRunner {
     private SharedScan pass;
 
     /** Adds the injected faults to {@code faultCounts}. */
-    public FaultInjectingRunner(
-            InMemoryRelease release, long seed, Map<Fault, Integer> faultCounts, FusionPolicy fusionPolicy) {
+    public FaultInjectingRunner(InMemoryRelease release, long seed, Map<Fault, Integer> faultCounts) {
         this.release = release;
         this.faultCounts = faultCounts;
         random = new SplittableRandom(seed);
-        slices = new SharedPlanRunner(release, random.nextLong(), fusionPolicy);
+        slices = new SharedPlanRunner(release, random.nextLong());
         faultInterval = 8 << random.nextInt(6);
         pass = slices.createPass();
     }

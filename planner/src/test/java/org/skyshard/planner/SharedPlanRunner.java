@@ -12,7 +12,6 @@ import org.skyshard.executor.Fragments;
 import org.skyshard.executor.api.Fragment;
 import org.skyshard.executor.api.FragmentInstance;
 import org.skyshard.executor.api.SharedScan;
-import org.skyshard.executor.fused.FusionPolicy;
 import org.skyshard.executor.scan.SharedScanExecutor;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.plan.Stage;
@@ -24,13 +23,11 @@ public final class SharedPlanRunner {
 
     private final InMemoryRelease release;
     private final SplittableRandom random;
-    private final FusionPolicy fusionPolicy;
 
     record RunningScan(Stage stage, Fragment fragment, FragmentInstance instance) {}
 
-    public SharedPlanRunner(InMemoryRelease release, long seed, FusionPolicy fusionPolicy) {
+    public SharedPlanRunner(InMemoryRelease release, long seed) {
         this.release = release;
-        this.fusionPolicy = fusionPolicy;
         random = new SplittableRandom(seed);
     }
 
@@ -62,7 +59,7 @@ public final class SharedPlanRunner {
     }
 
     SharedScan createPass() {
-        return new SharedScanExecutor(BATCH_ROW_COUNTS.get(random.nextInt(BATCH_ROW_COUNTS.size())), fusionPolicy);
+        return new SharedScanExecutor(BATCH_ROW_COUNTS.get(random.nextInt(BATCH_ROW_COUNTS.size())));
     }
 
     private static RunningScan startScan(PlanRunner runner, Stage stage) {

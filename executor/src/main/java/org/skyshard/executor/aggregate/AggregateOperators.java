@@ -2,6 +2,8 @@ package org.skyshard.executor.aggregate;
 
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.executor.aggregate.clustered.ClusterAggregator;
+import org.skyshard.executor.aggregate.clustered.ClusteredOperator;
 import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.plan.Aggregate;
@@ -18,7 +20,13 @@ public final class AggregateOperators {
             case FINAL -> new HashAggregateOperator(node, context, downstream);
             case COMPLETE ->
                 aggregate.hasClusteredColumn()
-                        ? new ClusteredAggregateOperator(node, context, downstream)
+                        ? new ClusteredOperator(
+                                node,
+                                aggregate.getClusteredColumn(),
+                                new ClusterAggregator(node, context::checkCancelled),
+                                output -> new HashAggregateOperator(node, context, output),
+                                context,
+                                downstream)
                         : new HashAggregateOperator(node, context, downstream);
             case UNRECOGNIZED ->
                 throw new SkyshardException(ErrorCode.INTERNAL, "unknown aggregate mode " + aggregate.getModeValue());

@@ -18,7 +18,6 @@ import org.skyshard.executor.aggregate.accumulator.Grouping;
 import org.skyshard.executor.aggregate.accumulator.ResultBatch;
 import org.skyshard.executor.aggregate.input.Indexes;
 import org.skyshard.executor.aggregate.input.InputRows;
-import org.skyshard.executor.aggregate.state.NumericStates;
 import org.skyshard.executor.aggregate.state.StateReader;
 import org.skyshard.executor.aggregate.state.StateWriter;
 import org.skyshard.executor.api.ExecutionContext;
@@ -109,17 +108,6 @@ final class GroupStates {
         if (cellAggregator != null) {
             cellAggregator.drainCells();
         }
-    }
-
-    /** See {@link GroupSink#addGroups}. */
-    void addGroups(List<ColumnVector> keys, int count, long groupRowCount, GroupSink.StateUpdater updater) {
-        rowCount += groupRowCount;
-        int[] groupIds = new int[count];
-        if (!keys.isEmpty()) {
-            table.insertRows(keys, Indexes.getIdentity(count), count, groupIds);
-        }
-        reserveGroups();
-        updater.updateStates(groupIds, state -> (NumericStates) accumulators[state]);
     }
 
     /** Merges rows that {@link #writeStates} produced. */

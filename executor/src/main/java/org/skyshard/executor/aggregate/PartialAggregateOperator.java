@@ -1,8 +1,6 @@
 package org.skyshard.executor.aggregate;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.aggregate.accumulator.AggregateLayout;
 import org.skyshard.executor.aggregate.accumulator.StateDefinition;
 import org.skyshard.executor.api.ExecutionContext;
@@ -23,7 +21,7 @@ import org.skyshard.plan.PlanNode;
  * groups for a table to reduce the input, and the plan allows it, the rows pass unaggregated, which is smaller than a state
  * for each. Frequent keys are still aggregated, so that they do not overload their partitions.
  */
-public final class PartialAggregateOperator implements Operator, GroupSink {
+public final class PartialAggregateOperator implements Operator {
     static final long MAXIMUM_BYTES = 48 << 20;
 
     /** The limit for a table whose keys recur only after more groups than {@link #MAXIMUM_BYTES} hold. */
@@ -104,26 +102,6 @@ public final class PartialAggregateOperator implements Operator, GroupSink {
         } else {
             passRows(batch, bypass);
         }
-        limitStates();
-    }
-
-    @Override
-    public AggregateLayout getLayout() {
-        return layout;
-    }
-
-    @Override
-    public boolean prefersGroups() {
-        return bypass == null;
-    }
-
-    @Override
-    public void addGroups(List<ColumnVector> keys, int count, long rowCount, StateUpdater updater) {
-        states.addGroups(keys, count, rowCount, updater);
-        limitStates();
-    }
-
-    private void limitStates() {
         long bytes = states.getRetainedBytes();
         boolean mayBypass = bypass == null && node.getAggregate().hasPartialGroupLimit();
         if (mayBypass

@@ -11,7 +11,7 @@ import org.skyshard.executor.kernel.numeric.RoundingKernels;
 import org.skyshard.plan.Function;
 
 /** Builds numeric functions. Each rewrite here preserves the bits of every result. */
-public final class Arithmetic {
+final class Arithmetic {
     private static final double DEGREES_PER_RADIAN = 180 / Math.PI;
     private static final double RADIANS_PER_DEGREE = Math.PI / 180;
     /** Deeper integer expressions are assumed to be able to overflow. */
@@ -20,9 +20,9 @@ public final class Arithmetic {
     private Arithmetic() {}
 
     /** {@code value + constant}, {@code value * constant}, {@code value / constant}, or {@code constant - value}. */
-    public record WithConstant(Function function, double constant) {}
+    record WithConstant(Function function, double constant) {}
 
-    public record ConstantDividend(double constant) {}
+    record ConstantDividend(double constant) {}
 
     /** Takes one or two operands, which are BIGINT, DECIMAL or DOUBLE. */
     static Node create(Function function, Node... operands) {

@@ -21,7 +21,7 @@ import org.skyshard.plan.Function;
  * Computes an arithmetic node and the arithmetic beneath it in one generated loop, without their intermediate vectors. A
  * shared subexpression is computed again unless it divides or takes a root, since reading its vector would cost as much.
  */
-public final class ArithmeticFusion {
+final class ArithmeticFusion {
     private static final int MAXIMUM_NODE_COUNT = 16;
 
     private final KernelNode root;
@@ -97,8 +97,7 @@ public final class ArithmeticFusion {
         return steps.size() - 1;
     }
 
-    /** Returns true if the node is one step of an {@link ArithmeticProgram}. */
-    public static boolean isArithmetic(Node node) {
+    private static boolean isArithmetic(Node node) {
         return node.type == DataType.DOUBLE
                 && switch (node.signature) {
                     case Function function ->

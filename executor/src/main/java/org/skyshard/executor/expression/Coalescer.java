@@ -42,10 +42,7 @@ public final class Coalescer {
         for (int index = 0; index < views.size(); index++) {
             CoalescingView view = views.get(index);
             long bytes = (long) view.inputColumnCount * CoalescingView.CAPACITY * Long.BYTES;
-            boolean coalesces = enabled
-                    && !view.bypassesBuffers
-                    && view.inputColumnCount <= MAXIMUM_COLUMN_COUNT
-                    && bytes <= freeBytes;
+            boolean coalesces = enabled && view.inputColumnCount <= MAXIMUM_COLUMN_COUNT && bytes <= freeBytes;
             view.index = index;
             view.resetBuffer(coalesces);
             if (coalesces) {

@@ -30,8 +30,6 @@ public final class CoalescingView extends AdaptiveView {
     /** The conjuncts that are selective enough by themselves for a {@link SharedViewBuffer}. */
     private final List<Node> selectiveConjuncts = new ArrayList<>();
 
-    boolean bypassesBuffers;
-
     private int firstBufferedConjunct;
     private final ParentMapping mapping;
     private final int idColumn;
@@ -45,11 +43,6 @@ public final class CoalescingView extends AdaptiveView {
         this.mapping = mapping;
         this.idColumn = idColumn;
         this.inputColumnCount = inputColumnCount;
-    }
-
-    /** While set, the {@link Coalescer} retains none of the view's rows. It must not change during coalescing. */
-    public void setBypassesBuffers(boolean value) {
-        bypassesBuffers = value;
     }
 
     /** Discards the rows that a failed consumer has left. */

@@ -7,7 +7,7 @@ import org.skyshard.executor.kernel.numeric.LogarithmBinKernel;
 import org.skyshard.plan.Function;
 
 /** A function that differs from {@code scale * log2(x) + offset} by {@code error} at most, for any positive x in the range of REAL. */
-public record LogarithmicFunction(double scale, double offset, double error) {
+record LogarithmicFunction(double scale, double offset, double error) {
     private static final double RELATIVE_STEP_ERROR = 0x1p-49;
 
     /** Returns the node for FLOOR of the value, or null unless the value is such a function of a REAL or DOUBLE. */
@@ -21,11 +21,6 @@ public record LogarithmicFunction(double scale, double offset, double error) {
         return kernel.isAccurate()
                 ? value.graph.applyOperation(new Floor(value), kernel.toOperation(), exact.input())
                 : null;
-    }
-
-    /** Returns true for a node of {@link #createFloor}. */
-    public static boolean isFloor(Node node) {
-        return node.signature instanceof Floor;
     }
 
     private record Floor(Node value) {}

@@ -51,14 +51,6 @@ public class RowView implements RowBatch, DictionaryFunctions.Source {
         return graph;
     }
 
-    public List<Node> listConjuncts() {
-        return List.of(conjuncts);
-    }
-
-    public Node getColumnNode(int index) {
-        return columns[index];
-    }
-
     /** Returns true if the condition is the constant TRUE. */
     public boolean selectsAllRows() {
         return conjuncts.length == 0;

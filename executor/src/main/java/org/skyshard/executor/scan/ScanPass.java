@@ -24,11 +24,7 @@ import org.skyshard.executor.expression.graph.ParentMapping;
 import org.skyshard.executor.fragment.CompiledInstance;
 import org.skyshard.executor.fragment.Pipeline;
 import org.skyshard.executor.fragment.TableRowBatch;
-import org.skyshard.executor.fused.ChildBatches;
-import org.skyshard.executor.fused.FusedScan;
-import org.skyshard.executor.fused.FusionPolicy;
 import org.skyshard.executor.kernel.BufferPool;
-import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.scan.SliceExecution.PipelineAddress;
 
 /**
@@ -58,7 +54,6 @@ final class ScanPass {
     private final int maximumBatchRowCount;
 
     private final BufferPool pool;
-    private final FusionPolicy fusionPolicy;
     private final TableScan parent;
     private final Map<TableKey, TableScan> tables = new LinkedHashMap<>();
     private final List<PipelineAddress> otherPipelines = new ArrayList<>();
@@ -72,7 +67,6 @@ final class ScanPass {
         final @Nullable ParentMapping parentMapping;
         final int idColumn;
         final Coalescer coalescer = new Coalescer();
-        final @Nullable ChildBatches childBatches;
         final List<Consumer> compiledConsumers = new ArrayList<>();
 
         /** The text and array columns that {@link #consumers} read. */
@@ -84,17 +78,7 @@ final class ScanPass {
         int firstViewIndex;
         int batchRowCount;
 
-        /** Whether views may retain rows or results of the batches so far; see {@link ChildBatches}. */
-        boolean isInSpan;
-
-        TableScan(
-                String name,
-                ExpressionGraph graph,
-                @Nullable ParentMapping parentMapping,
-                int idColumn,
-                FusionPolicy fusionPolicy) {
-            childBatches =
-                    parentMapping == null ? null : new ChildBatches(graph, parentMapping, idColumn, fusionPolicy);
+        TableScan(String name, ExpressionGraph graph, @Nullable ParentMapping parentMapping, int idColumn) {
             this.name = name;
             this.graph = graph;
             this.parentMapping = parentMapping;
@@ -106,21 +90,7 @@ final class ScanPass {
     private record TableKey(String name, int idColumn) {}
 
     private record Consumer(
-            PipelineAddress address,
-            AdaptiveView view,
-            @Nullable FusedScan fusedScan,
-            List<Integer> columns,
-            List<Integer> bytesColumns) {
-        void pushRows(Operator head) {
-            if (fusedScan == null || !fusedScan.pushRows(head)) {
-                view.pushRows(head);
-            }
-        }
-
-        FusedScan getFusedScan() {
-            return Objects.requireNonNull(fusedScan, "fusedScan");
-        }
-    }
+            PipelineAddress address, AdaptiveView view, List<Integer> columns, List<Integer> bytesColumns) {}
 
     private record ChildCursor(TableScan table, ParentMapping mapping, TableRowBatch batch) {
         int limitRowCount(int firstRow) {
@@ -128,17 +98,12 @@ final class ScanPass {
         }
     }
 
-    ScanPass(String sliceTable, int batchRowCount, BufferPool pool, FusionPolicy fusionPolicy) {
-        this.fusionPolicy = fusionPolicy;
+    ScanPass(String sliceTable, int batchRowCount, BufferPool pool) {
         maximumBatchRowCount = batchRowCount;
 
         this.pool = pool;
         parent = new TableScan(
-                sliceTable,
-                new ExpressionGraph(pool, MAXIMUM_DICTIONARY_BYTES),
-                null,
-                TableSchema.NO_COLUMN,
-                fusionPolicy);
+                sliceTable, new ExpressionGraph(pool, MAXIMUM_DICTIONARY_BYTES), null, TableSchema.NO_COLUMN);
         tables.put(new TableKey(sliceTable, TableSchema.NO_COLUMN), parent);
         parent.batchRowCount = batchRowCount;
     }
@@ -164,8 +129,7 @@ final class ScanPass {
                                 name,
                                 new ExpressionGraph(pool, MAXIMUM_DICTIONARY_BYTES),
                                 new ParentMapping(parent.graph),
-                                key.idColumn(),
-                                fusionPolicy));
+                                key.idColumn()));
         RowView view = instance.getFragment().compileView(pipeline.view(), table.graph, table.parentMapping);
         table.compiledConsumers.add(new Consumer(
                 address,
@@ -176,7 +140,6 @@ final class ScanPass {
                                 table.parentMapping,
                                 table.idColumn,
                                 pipeline.source().getOutputTypesCount()),
-                table.childBatches == null ? null : new FusedScan(table.childBatches, view),
                 pipeline.source().getScan().getColumnsList(),
                 TableRowBatch.findBytesColumns(pipeline.source())));
     }
@@ -251,8 +214,9 @@ final class ScanPass {
             parentBatch.setRange(firstRow, rowCount, null);
             pushBatch(execution, parent, parentBatch);
             for (ChildCursor child : children) {
+                beginCoalescing(child.table());
                 scanChildren(execution, child, firstRow, firstRow + rowCount);
-                endSpan(execution, child.table());
+                endCoalescing(execution, child.table());
             }
         }
         if (execution.slice.includesOrphans()) {
@@ -280,7 +244,7 @@ final class ScanPass {
                                 firstRow,
                                 offsets[endParent] - firstRow,
                                 child.mapping().getRuns());
-                pushWholeParents(execution, child.table(), child.batch());
+                pushBatch(execution, child.table(), child.batch());
             }
             firstParent = endParent;
         }
@@ -288,56 +252,23 @@ final class ScanPass {
 
     /** The batches have no runs, since a run must not continue in another batch. A coalesced batch would have some. */
     private void scanLargeParent(SliceExecution execution, ChildCursor child, int parent, int firstRow, int endRow) {
-        endSpan(execution, child.table());
+        endCoalescing(execution, child.table());
         for (int row = firstRow, rowCount; row < endRow; row += rowCount) {
             rowCount = Math.min(child.limitRowCount(row), endRow - row);
             child.mapping().setSomeChildren(parent, rowCount);
             child.batch().setRange(row, rowCount, null);
             pushBatch(execution, child.table(), child.batch());
         }
+        beginCoalescing(child.table());
     }
 
-    private void pushWholeParents(SliceExecution execution, TableScan child, TableRowBatch batch) {
-        ChildBatches batches = Objects.requireNonNull(child.childBatches, "childBatches");
-        child.graph.beginBatch(batch);
-        if (!child.isInSpan) {
-            beginSpan(execution, child, batches.beginSpan(child.consumers.size()));
-        }
-        runConsumers(execution, child);
-        if (batches.finishBatch()) {
-            endSpan(execution, child);
-        }
-    }
-
-    private static void beginSpan(SliceExecution execution, TableScan child, boolean mayFuse) {
-        child.isInSpan = true;
-        Coalescer.StepRunner runner = createRunner(execution, child);
-        for (int index = 0; index < child.consumers.size(); index++) {
-            FusedScan fusedScan = child.consumers.get(index).getFusedScan();
-            fusedScan.resetSpan();
-            if (mayFuse) {
-                runner.runStep(index, fusedScan::beginSpan);
-            }
-            ((CoalescingView) child.consumers.get(index).view()).setBypassesBuffers(fusedScan.isFused());
-        }
+    private static void beginCoalescing(TableScan child) {
         child.coalescer.beginCoalescing(
                 Lists.transform(child.consumers, consumer -> (CoalescingView) consumer.view()), child.batchRowCount);
     }
 
-    private static void endSpan(SliceExecution execution, TableScan child) {
-        if (!child.isInSpan) {
-            return;
-        }
-        child.isInSpan = false;
-        Coalescer.StepRunner runner = createRunner(execution, child);
-        child.coalescer.endCoalescing(runner);
-        for (int index = 0; index < child.consumers.size(); index++) {
-            FusedScan fusedScan = child.consumers.get(index).getFusedScan();
-            if (fusedScan.isInSpan()) {
-                runner.runStep(index, fusedScan::finishSpan);
-                fusedScan.resetSpan();
-            }
-        }
+    private static void endCoalescing(SliceExecution execution, TableScan child) {
+        child.coalescer.endCoalescing(createRunner(execution, child));
     }
 
     private static Coalescer.StepRunner createRunner(SliceExecution execution, TableScan table) {
@@ -365,15 +296,11 @@ final class ScanPass {
 
     private void pushBatch(SliceExecution execution, TableScan table, TableRowBatch batch) {
         table.graph.beginBatch(batch);
-        runConsumers(execution, table);
-    }
-
-    private void runConsumers(SliceExecution execution, TableScan table) {
         Coalescer.StepRunner runner = createRunner(execution, table);
         BitSet bufferedViews = table.coalescer.bufferSharedRows(runner);
         for (int index = 0; index < table.consumers.size(); index++) {
             if (!bufferedViews.get(index)) {
-                runner.runStep(index, table.consumers.get(index)::pushRows);
+                runner.runStep(index, table.consumers.get(index).view()::pushRows);
             }
             Objects.requireNonNull(schedule, "schedule").releaseAfter(table.firstViewIndex + index);
         }

@@ -18,7 +18,6 @@ import org.skyshard.executor.fragment.CompiledFragment;
 import org.skyshard.executor.fragment.CompiledInstance;
 import org.skyshard.executor.fragment.Pipeline;
 import org.skyshard.executor.fragment.TableRowBatch;
-import org.skyshard.executor.fused.FusionPolicy;
 import org.skyshard.executor.kernel.BufferPool;
 
 /**
@@ -36,7 +35,6 @@ public final class SharedScanExecutor implements SharedScan {
     private static final long RECOMPILATION_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final int batchRowCount;
-    private final FusionPolicy fusionPolicy;
     private final BufferPool pool = new BufferPool();
     private final SortedMap<Integer, ScanPass> passes = new TreeMap<>();
     private final Map<String, TableRowBatch> tables = new HashMap<>();
@@ -48,11 +46,6 @@ public final class SharedScanExecutor implements SharedScan {
 
     /** @param batchRowCount the most rows in a batch of a few queries, unless one parent has up to four times as many children */
     public SharedScanExecutor(int batchRowCount) {
-        this(batchRowCount, FusionPolicy.ADAPTIVE);
-    }
-
-    public SharedScanExecutor(int batchRowCount, FusionPolicy fusionPolicy) {
-        this.fusionPolicy = fusionPolicy;
         this.batchRowCount = batchRowCount;
     }
 
@@ -137,8 +130,7 @@ public final class SharedScanExecutor implements SharedScan {
         try {
             for (int pipelineIndex = 0; pipelineIndex < pipelines.size(); pipelineIndex++) {
                 passes.computeIfAbsent(
-                                pipelines.get(pipelineIndex).pass(),
-                                _ -> new ScanPass(sliceTable, batchRowCount, pool, fusionPolicy))
+                                pipelines.get(pipelineIndex).pass(), _ -> new ScanPass(sliceTable, batchRowCount, pool))
                         .addPipeline(instance, instanceIndex, pipelineIndex);
             }
             return true;

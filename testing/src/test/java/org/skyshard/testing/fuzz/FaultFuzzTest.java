@@ -7,7 +7,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.skyshard.executor.fused.FusionPolicy;
 import org.skyshard.planner.FaultInjectingRunner.Fault;
 
 /** The fuzzer's queries with read failures, refusals of memory and cancellations at random points of their scans (WRONG41). */
@@ -38,15 +37,13 @@ class FaultFuzzTest {
     }
 
     @Test
-    void answersLightCurveQueriesInGeneratedLoopsDespiteFaults() throws Exception {
-        FusionPolicy policy = FusionPolicy.createForced();
+    void answersLightCurveQueriesOnColumnsWithDictionariesDespiteFaults() throws Exception {
         new Fuzzer(
                         FuzzOptions.readProperties(2, 60),
                         (catalog, _, seed) -> new InProcessEngine(catalog, seed, new PlanFeatures(), faultCounts)
-                                .useFusionPolicy(policy),
+                                .enableDictionaries(),
                         System.out)
                 .verifyLightCurveRounds();
-        assertThat(policy.getFusedRowCount()).isPositive();
     }
 
     private Fuzzer createFuzzer(FuzzOptions options) {

@@ -17,7 +17,6 @@ import org.skyshard.common.schema.GeometryType;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.ArrayEncoder;
-import org.skyshard.executor.fused.FusionPolicy;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.planner.FaultInjectingRunner;
 import org.skyshard.planner.InMemoryRelease;
@@ -37,7 +36,6 @@ final class InProcessEngine implements FuzzEngine {
     private final InMemoryRelease release;
     private final boolean uploadsTargets;
     private final PlanFeatures features;
-    private FusionPolicy fusionPolicy = FusionPolicy.DISABLED;
     private final @Nullable Map<FaultInjectingRunner.Fault, Integer> faultCounts;
 
     InProcessEngine(FuzzCatalog catalog, long seed, PlanFeatures features) {
@@ -59,9 +57,8 @@ final class InProcessEngine implements FuzzEngine {
         release = new InMemoryRelease("dr1", tables, catalog.getOverlapArcsec() / 3600, Math.floorMod(seed, 5) / 2);
     }
 
-    /** Runs all queries in shared passes with this policy, on columns with dictionaries. */
-    InProcessEngine useFusionPolicy(FusionPolicy policy) {
-        fusionPolicy = policy;
+    /** Gives the numeric columns dictionaries, as stored ones have. */
+    InProcessEngine enableDictionaries() {
         release.enableDictionaries();
         return this;
     }
@@ -85,12 +82,11 @@ final class InProcessEngine implements FuzzEngine {
             // A second copy of the query shares all its expressions.
             List<QueryPlan> otherPlans =
                     concurrentPlans.isEmpty() && random.nextBoolean() ? List.of(plan) : concurrentPlans;
-            return new FaultInjectingRunner(release, seed, faultCounts, fusionPolicy)
-                    .executePlan(plan, otherPlans, memoryBytes);
+            return new FaultInjectingRunner(release, seed, faultCounts).executePlan(plan, otherPlans, memoryBytes);
         }
-        return concurrentPlans.isEmpty() && fusionPolicy == FusionPolicy.DISABLED
+        return concurrentPlans.isEmpty()
                 ? PlanRunner.execute(release, plan, seed, memoryBytes)
-                : new SharedPlanRunner(release, seed, fusionPolicy).executePlan(plan, concurrentPlans, memoryBytes);
+                : new SharedPlanRunner(release, seed).executePlan(plan, concurrentPlans, memoryBytes);
     }
 
     private QueryPlan planQuery(String sql, SplittableRandom random) {

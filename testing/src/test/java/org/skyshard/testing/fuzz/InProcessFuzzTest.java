@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.skyshard.executor.fused.FusionPolicy;
 
 /** A short run by default; {@link FuzzOptions} lists the system properties that lengthen it. */
 @Tag("in-process")
@@ -48,17 +47,13 @@ class InProcessFuzzTest {
                 .verifyLightCurveRounds();
     }
 
-    /** The queries of the previous test, in generated loops wherever those apply. */
     @Test
-    void answersLightCurveQueriesInGeneratedLoops() throws Exception {
-        FusionPolicy policy = FusionPolicy.createForced();
+    void answersLightCurveQueriesOnColumnsWithDictionaries() throws Exception {
         new Fuzzer(
                         FuzzOptions.readProperties(3, 108),
                         (catalog, _, seed) ->
-                                new InProcessEngine(catalog, seed, new PlanFeatures()).useFusionPolicy(policy),
+                                new InProcessEngine(catalog, seed, new PlanFeatures()).enableDictionaries(),
                         System.out)
                 .verifyLightCurveRounds();
-        assertThat(policy.getFusedRowCount()).isPositive();
-        assertThat(policy.getRejectedRowCount()).isPositive();
     }
 }

@@ -9,7 +9,6 @@ import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.aggregate.input.BitRanks;
 import org.skyshard.executor.aggregate.input.Indexes;
 import org.skyshard.executor.aggregate.input.InputRows;
-import org.skyshard.executor.aggregate.state.NumericStates;
 import org.skyshard.executor.aggregate.state.StateReader;
 import org.skyshard.executor.aggregate.state.StateWriter;
 import org.skyshard.executor.operator.ArrayLease;
@@ -17,7 +16,7 @@ import org.skyshard.executor.operator.RowSelection;
 import org.skyshard.plan.AggregateCall;
 
 /** Counts the rows in which no argument is NULL. Other accumulators use it for their own row counts. */
-public final class CountAccumulator implements Accumulator, NumericStates {
+public final class CountAccumulator implements Accumulator {
     private static final long[] EMPTY = {};
 
     /** Empty until a count changes, which it never does while the shared counts suffice. */
@@ -102,19 +101,6 @@ public final class CountAccumulator implements Accumulator, NumericStates {
     @Override
     public ColumnVector computeResults(AggregateCall call, int[] groups, int count) {
         return new LongColumn(gatherCounts(groups, count, stateLease.takeLongs(count)), null);
-    }
-
-    @Override
-    public void addRow(int group, double first, double second) {
-        incrementCount(group);
-    }
-
-    @Override
-    public void addCounts(int[] groups, long[] rowCounts, int count) {
-        long[] output = allocateCounts();
-        for (int i = 0; i < count; i++) {
-            output[groups[i]] += rowCounts[i];
-        }
     }
 
     void incrementCount(int group) {

@@ -10,7 +10,6 @@ import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.input.KeyKernels;
 import org.skyshard.executor.aggregate.input.OrderedKeys;
-import org.skyshard.executor.aggregate.state.NumericStates;
 import org.skyshard.executor.aggregate.state.StateReader;
 import org.skyshard.executor.aggregate.state.StateWriter;
 import org.skyshard.executor.operator.ArrayLease;
@@ -18,7 +17,7 @@ import org.skyshard.plan.AggregateCall;
 import org.skyshard.plan.AggregateFunction;
 
 /** MIN, MAX, BOOL_AND and BOOL_OR over {@link OrderedKeys}. A minimum is kept as the maximum of the inverted keys. */
-final class ExtremumAccumulator implements Accumulator, NumericStates {
+final class ExtremumAccumulator implements Accumulator {
     private final DataType type;
     /** Positive for the groups that have a value. */
     private final CountAccumulator counts = new CountAccumulator();
@@ -70,20 +69,6 @@ final class ExtremumAccumulator implements Accumulator, NumericStates {
                 addKeys(keys, valid, inversions[index], grouping, maxima[index]);
             }
         }
-    }
-
-    @Override
-    public void addRow(int group, double first, double second) {
-        counts.incrementCount(group);
-        long key = OrderedKeys.encodeNumber(first, type);
-        for (int index = 0; index < maxima.length; index++) {
-            maxima[index][group] = Math.max(maxima[index][group], key ^ inversions[index]);
-        }
-    }
-
-    @Override
-    public void addCounts(int[] groups, long[] rowCounts, int count) {
-        counts.addCounts(groups, rowCounts, count);
     }
 
     @Override

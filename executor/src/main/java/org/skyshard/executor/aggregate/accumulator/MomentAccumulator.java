@@ -11,7 +11,6 @@ import org.skyshard.executor.aggregate.input.BitRanks;
 import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.input.RealValues;
 import org.skyshard.executor.aggregate.state.ExactSums;
-import org.skyshard.executor.aggregate.state.NumericStates;
 import org.skyshard.executor.aggregate.state.StateReader;
 import org.skyshard.executor.aggregate.state.StateWriter;
 import org.skyshard.executor.operator.ArrayLease;
@@ -23,7 +22,7 @@ import org.skyshard.plan.AggregateCall;
  * The count, exact sums and exact sums of products of one or two numeric arguments, over the rows in which none is
  * NULL. {@link MomentResults} derives SUM, AVG, the variances and the two-argument statistics from them.
  */
-final class MomentAccumulator extends ExactSumAccumulator implements NumericStates {
+final class MomentAccumulator extends ExactSumAccumulator {
     private static final int POSITIVE_INFINITY = 1;
     private static final int NEGATIVE_INFINITY = 2;
     private static final int INFINITY_FLAG_BITS = 2;
@@ -165,32 +164,6 @@ final class MomentAccumulator extends ExactSumAccumulator implements NumericStat
     @Override
     public long getRetainedBytes() {
         return super.getRetainedBytes() + infinities.length;
-    }
-
-    @Override
-    public void addRow(int group, double first, double second) {
-        counts.incrementCount(group);
-        for (int argument = 0; argument < argumentCount; argument++) {
-            double value = argument == 0 ? first : second;
-            sums[argument].addProduct(group, value, 1);
-            flagInfinity(argument, group, value);
-        }
-        for (int product = 0; product < sums.length - argumentCount; product++) {
-            if ((neededProducts >> product & 1) != 0) {
-                sums[argumentCount + product].addProduct(
-                        group, product < 2 ? first : second, product < 1 ? first : second);
-            }
-        }
-    }
-
-    @Override
-    public void addCounts(int[] groups, long[] rowCounts, int count) {
-        counts.addCounts(groups, rowCounts, count);
-    }
-
-    @Override
-    public ExactSums getExactSums(int sumIndex) {
-        return sums[sumIndex];
     }
 
     CountAccumulator getCounts() {

@@ -28,7 +28,7 @@ import org.skyshard.plan.SortKey;
 
 /** The calls that share one accumulator, such as AVG(x) and STDDEV(x), and the input that it reads. */
 public final class StateDefinition {
-    public static final int NO_FILTER = -1;
+    private static final int NO_FILTER = -1;
 
     private final Signature signature;
     private final List<AggregateCall> calls = new ArrayList<>();
@@ -71,24 +71,6 @@ public final class StateDefinition {
 
     public @Nullable SampleFunction getSampleFunction() {
         return signature.sampleFunction();
-    }
-
-    public Kind getKind() {
-        return signature.kind();
-    }
-
-    public List<Integer> getArgumentColumns() {
-        return signature.argumentColumns();
-    }
-
-    /** Returns the input column of the calls' FILTER, or {@link #NO_FILTER}. */
-    public int getFilterColumn() {
-        return signature.filterColumn();
-    }
-
-    /** Returns true if the input may have serialized states besides the arguments. */
-    public boolean hasStateColumn() {
-        return hasStateColumn;
     }
 
     public boolean isDistinct() {
@@ -284,7 +266,7 @@ public final class StateDefinition {
     }
 
     /** Returns a bit for each of the products (0, 0), (0, 1) and (1, 1) of the arguments that some call needs. */
-    public int findNeededProducts() {
+    private int findNeededProducts() {
         int products = 0;
         for (AggregateCall call : calls) {
             products |= switch (call.getFunction()) {
@@ -343,7 +325,7 @@ public final class StateDefinition {
         return PlanTypes.toDataType(call.getArgumentTypes(0));
     }
 
-    public enum Kind {
+    private enum Kind {
         COUNT,
         ARRAY,
         MOMENTS,

@@ -51,10 +51,6 @@ public final class ClusterAggregator implements ClusteredOperator.ClusterTransfo
         }
     }
 
-    public AggregateLayout getLayout() {
-        return layout;
-    }
-
     @Override
     public RowBatch transformClusters(RowBatch batch, Clusters clusters, ArrayLease lease) {
         return new ClusteredResultBatch(

@@ -24,7 +24,7 @@ public final class ConstantKeyRuns {
         return combined;
     }
 
-    public static RowBatch.Runs intersectRuns(RowBatch.Runs left, RowBatch.Runs right, ArrayLease lease) {
+    private static RowBatch.Runs intersectRuns(RowBatch.Runs left, RowBatch.Runs right, ArrayLease lease) {
         int[] offsets = lease.takeInts(left.count() + right.count());
         offsets[0] = 0;
         int count = 0;

@@ -46,11 +46,6 @@ public final class OrderedKeys {
         };
     }
 
-    /** Returns the key of a value of a numeric type, which {@code value} represents exactly. */
-    public static long encodeNumber(double value, DataType type) {
-        return isFloatingPoint(type) ? encodeDouble(value) : (long) value;
-    }
-
     public static long encodeDouble(double value) {
         long bits = Double.doubleToRawLongBits(value + 0.0);
         return bits ^ bits >> 63 & Long.MAX_VALUE;

@@ -211,39 +211,10 @@ public final class ExactSums {
     public void addInteger(int group, long value, int exponent) {
         int limbIndex = getLimbIndex(exponent);
         int shift = exponent - getLimbExponent(limbIndex);
-        long low = getLowDigit(value, shift);
+        // With a signed low part, a small negative value needs no second limb.
+        long low = value << shift + Long.SIZE - LIMB_BITS >> Long.SIZE - LIMB_BITS;
         addDigit(limbIndex, group, low);
-        addDigit(limbIndex + 1, group, getHighDigit(value, shift, low));
-    }
-
-    /** As {@link #addInteger}, for {@code values[i]} and {@code groups[i]}. */
-    public void addIntegers(int[] groups, long[] values, int count, int exponent) {
-        int limbIndex = getLimbIndex(exponent);
-        int shift = exponent - getLimbExponent(limbIndex);
-        long[] low = null;
-        long[] high = null;
-        for (int i = 0; i < count; i++) {
-            long lowDigit = getLowDigit(values[i], shift);
-            long highDigit = getHighDigit(values[i], shift, lowDigit);
-            // A limb that receives only zeros is not created.
-            low = low == null && lowDigit != 0 ? getLimb(limbIndex) : low;
-            high = high == null && highDigit != 0 ? getLimb(limbIndex + 1) : high;
-            if (low != null) {
-                addDigit(low, limbIndex, groups[i], lowDigit);
-            }
-            if (high != null) {
-                addDigit(high, limbIndex + 1, groups[i], highDigit);
-            }
-        }
-    }
-
-    /** With a signed low part, a small negative value needs no second limb. */
-    private static long getLowDigit(long value, int shift) {
-        return value << shift + Long.SIZE - LIMB_BITS >> Long.SIZE - LIMB_BITS;
-    }
-
-    private static long getHighDigit(long value, int shift, long lowDigit) {
-        return (value >> LIMB_BITS - shift) + (lowDigit >>> 63);
+        addDigit(limbIndex + 1, group, (value >> LIMB_BITS - shift) + (low >>> 63));
     }
 
     private void addDigit(long[] limb, int limbIndex, int group, long digit) {

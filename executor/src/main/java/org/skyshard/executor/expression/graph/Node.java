@@ -1,7 +1,6 @@
 package org.skyshard.executor.expression.graph;
 
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
@@ -227,11 +226,6 @@ public abstract class Node {
     /** Returns true if the result is defined at every available row of the current batch. */
     public final boolean isComplete() {
         return complete && result != null && batchNumber == graph.getBatchNumber();
-    }
-
-    /** Returns the result of the last {@link #evaluate} in the current batch, which nothing may have released. */
-    public final ColumnVector getResult() {
-        return Objects.requireNonNull(result, "result");
     }
 
     public final void markComplete() {

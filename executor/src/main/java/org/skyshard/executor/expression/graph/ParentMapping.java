@@ -73,11 +73,6 @@ public final class ParentMapping {
         runCount += runs.count();
     }
 
-    /** Returns the row in the parent's batch of each of {@link #getRuns}. */
-    public int[] getRunParents() {
-        return runParents;
-    }
-
     public int getRunCount() {
         return runCount;
     }
@@ -142,8 +137,7 @@ public final class ParentMapping {
         }
     }
 
-    /** Returns {@code childBits}, in which each child row has the bit of its parent. Requires parents. */
-    public long[] expandBits(long[] parentBits, long[] childBits) {
+    private long[] expandBits(long[] parentBits, long[] childBits) {
         return RunKernels.expandBits(parentBits, runParents, runOffsets, runCount, childBits);
     }
 }

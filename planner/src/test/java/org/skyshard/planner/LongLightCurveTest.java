@@ -6,10 +6,12 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multisets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -20,12 +22,11 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
-import org.skyshard.executor.fused.FusionPolicy;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.planner.api.PlannerOptions;
 
-/** Generated loops must give the bits of the operators. The system property {@code fusion.rounds} lengthens the run. */
-class FusedScanTest {
+/** Shared scans of long, ordered light curves with dictionaries give the results of the same rows in a plain, shuffled table. */
+class LongLightCurveTest {
     private static final int QUERY_COUNT = 30;
     private static final List<String> VALUES = List.of(
             "d.flux",
@@ -90,17 +91,16 @@ class FusedScanTest {
             "REGR_COUNT(%s, %s)");
 
     static LongStream listSeeds() {
-        return LongStream.range(0, Integer.getInteger("fusion.rounds", 4));
+        return LongStream.range(0, Integer.getInteger("light_curve.rounds", 4));
     }
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void givesTheResultsOfTheOperators(long seed) {
+    void givesTheResultsOfShuffledRows(long seed) {
         Random random = new Random(seed);
         InMemoryRelease release = createRelease(random, seed % 2 == 1);
-        FusionPolicy policy = FusionPolicy.createForced();
+        InMemoryRelease reference = createShuffledRelease(release, random);
         Map<FaultInjectingRunner.Fault, Integer> faultCounts = new EnumMap<>(FaultInjectingRunner.Fault.class);
-        int fusedQueryCount = 0;
         for (int index = 0; index < QUERY_COUNT; index++) {
             List<String> statements = createSimilarQueries(random);
             List<QueryPlan> plans = statements.stream()
@@ -108,28 +108,24 @@ class FusedScanTest {
                             .plan(sql, release.createPlanningContext(2))
                             .plan())
                     .toList();
-            List<List<Object>> expected = new SharedPlanRunner(release, index, FusionPolicy.DISABLED)
-                    .executePlan(plans.getFirst(), List.of(), 1 << 28);
-            long previousCount = policy.getFusedRowCount();
+            List<List<Object>> expected =
+                    PlanRunner.execute(reference, PlannerOptions.DEFAULT, statements.getFirst(), index);
             List<QueryPlan> others = plans.subList(1, plans.size());
             long memoryBytes = index % 7 == 0 ? 200_000 : 1 << 28;
             List<List<Object>> actual = index % 3 == 0
-                    ? new FaultInjectingRunner(release, index, faultCounts, policy)
+                    ? new FaultInjectingRunner(release, index, faultCounts)
                             .executePlan(plans.getFirst(), others, memoryBytes)
-                    : new SharedPlanRunner(release, index, policy).executePlan(plans.getFirst(), others, memoryBytes);
+                    : new SharedPlanRunner(release, index).executePlan(plans.getFirst(), others, memoryBytes);
             assertThat(Multisets.difference(HashMultiset.create(expected), HashMultiset.create(actual)).stream()
                             .limit(3))
                     .as("rows that %s lacks", statements)
                     .isEmpty();
             assertThat(actual.size()).as("rows of %s", statements).isEqualTo(expected.size());
-            fusedQueryCount += policy.getFusedRowCount() > previousCount ? 1 : 0;
         }
-        assertThat(fusedQueryCount).isGreaterThan(QUERY_COUNT / 2);
-        assertThat(policy.getRejectedRowCount()).isBetween(1L, policy.getFusedRowCount());
         assertThat(faultCounts).isNotEmpty();
     }
 
-    /** The queries have the same aggregates and mostly the same conditions and keys, so that some share a summary. */
+    /** The queries have the same aggregates and mostly the same conditions and keys, so that they share expressions and buffers. */
     private static List<String> createSimilarQueries(Random random) {
         List<String> calls = Stream.generate(() -> {
                     String call = choose(random, CALLS).formatted(choose(random, VALUES), choose(random, VALUES));
@@ -185,7 +181,7 @@ class FusedScanTest {
         return choices.get(random.nextInt(choices.size()));
     }
 
-    /** One light curve overflows a cell. With {@code hasOutliers}, a few values fit no calibration, and a few integers are NULL. */
+    /** One light curve overflows a cell. With {@code hasOutliers}, a few values have extreme magnitudes, and a few integers are NULL. */
     private static InMemoryRelease createRelease(Random random, boolean hasOutliers) {
         List<List<Object>> objects = new ArrayList<>();
         List<List<Object>> detections = new ArrayList<>();
@@ -236,6 +232,20 @@ class FusedScanTest {
                 0);
         release.enableDictionaries();
         return release;
+    }
+
+    private static InMemoryRelease createShuffledRelease(InMemoryRelease release, Random random) {
+        List<InMemoryRelease.Table> tables = new ArrayList<>();
+        for (String name : List.of("object", "detection", "visit")) {
+            List<List<Object>> rows = new ArrayList<>(release.getTable(name).rows());
+            Collections.shuffle(rows, random);
+            String columns = release.getTable(name).schema().columns().stream()
+                    .map(column -> column.name() + " " + column.type().name())
+                    .collect(Collectors.joining(","));
+            tables.add(createTable(
+                    name, name.equals("object") ? TableKind.PARTITIONED : TableKind.REPLICATED, columns, rows));
+        }
+        return new InMemoryRelease("dr1", tables, 0.001, 0);
     }
 
     private static @Nullable Float createFlux(Random random, double mean, boolean isOutlier) {

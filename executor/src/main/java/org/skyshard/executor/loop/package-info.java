@@ -1,2 +1,0 @@
-/** Generated Vector API loops: their instructions, their bytecode, and their compilation in the background. */
-package org.skyshard.executor.loop;
