@@ -36,6 +36,8 @@ import org.skyshard.planner.scalar.Column;
 final class AdaptivePlanner implements Replanner {
     private static final int MAXIMUM_TRIAL_COUNT = 64;
     private static final double KEPT_BYTES_PER_WORKER = 2L << 30;
+    /** Keeping this much takes about as long as starting another pass over cached columns. */
+    private static final double MINIMUM_KEPT_BYTES_PER_WORKER = 1 << 20;
     /** Writing a byte and reading it again costs about as much as scanning this many (journal/kept-rows.md). */
     private static final double SCANNED_BYTES_PER_KEPT_BYTE = 8;
 
@@ -220,11 +222,11 @@ final class AdaptivePlanner implements Replanner {
     }
 
     private double computeByteBudget(Relation source, Estimator estimator) {
-        return Math.min(
-                KEPT_BYTES_PER_WORKER * options.getScale() * context.getWorkerCount(),
-                Math.max(
-                        (double) options.gatherBytes(),
-                        sumOverScans(source, estimator::estimateBytes) / SCANNED_BYTES_PER_KEPT_BYTE));
+        double scaledWorkerCount = options.getScale() * context.getWorkerCount();
+        return Math.clamp(
+                sumOverScans(source, estimator::estimateBytes) / SCANNED_BYTES_PER_KEPT_BYTE,
+                MINIMUM_KEPT_BYTES_PER_WORKER * scaledWorkerCount,
+                KEPT_BYTES_PER_WORKER * scaledWorkerCount);
     }
 
     private static double sumOverScans(Relation relation, ToDoubleFunction<Relation> size) {
