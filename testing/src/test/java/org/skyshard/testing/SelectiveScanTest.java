@@ -36,7 +36,6 @@ import org.skyshard.common.client.TapResult;
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SelectiveScanTest {
-    private static final int MAXIMUM_ATTEMPT_COUNT = 50;
     private static final String SELECT = "SELECT COUNT(*), SUM(d.flux), SUM(d.x), SUM(d.y), SUM(d.sky) FROM ";
     private static final String VISIT_JOIN = "detection AS d JOIN visit AS v ON v.visit_id = d.visit_id WHERE ";
     private static final String OBJECT_JOIN = "detection AS d JOIN object AS o ON o.object_id = d.object_id WHERE ";
@@ -124,21 +123,11 @@ class SelectiveScanTest {
     @ParameterizedTest
     @MethodSource("listQueries")
     void readsOnlyThePagesOfSelectedRows(SelectiveQuery query) throws IOException, SQLException {
-        // A transferred chunk forms a task that is too small for a prefilter, and transfers depend on the workers'
-        // speeds.
-        long startBytes;
-        String jobId;
-        int attemptCount = 0;
-        do {
-            assertThat(attemptCount++).as("runs with a transfer").isLessThan(MAXIMUM_ATTEMPT_COUNT);
-            startBytes = readScannedBytes();
-            jobId = submitQuery(query.source);
-            assertThat(readResult(jobId))
-                    .isEqualTo(queryReference(query.source))
-                    .first()
-                    .isNotEqualTo("0");
-        } while (query.maximumByteShare < 1 && hasTransferredChunks(jobId));
+        long startBytes = readScannedBytes();
 
+        List<String> result = readResult(submitQuery(query.source));
+
+        assertThat(result).isEqualTo(queryReference(query.source)).first().isNotEqualTo("0");
         assertThat((double) (readScannedBytes() - startBytes) / (double) fullBytes)
                 .isPositive()
                 .isLessThan(query.maximumByteShare);
@@ -217,11 +206,6 @@ class SelectiveScanTest {
             }
             return values;
         }
-    }
-
-    private static boolean hasTransferredChunks(String jobId) throws IOException {
-        JsonNode progress = new ObjectMapper().readTree(client.getText("/tap/async/" + jobId + "/progress"));
-        return progress.at("/counters/transferred_chunks").asLong() > 0;
     }
 
     private static long readScannedBytes() throws IOException {

@@ -20,23 +20,26 @@ public final class ColumnSharing {
         columns.forEach(scans::remove);
     }
 
-    /** Returns an added scan's share of the cost of a shared pass over its columns, relative to reading them alone from the disk. */
-    public double computeCostShare(List<ColumnCost> columns) {
-        return computeShare(columns, column -> Math.max(CACHED_TIME_SHARE, column.getMissRate()));
+    /**
+     * Returns what an added scan adds to the cost of the pass that runs for the other scans, relative to reading its columns alone
+     * from the disk.
+     */
+    public double computeMarginalCost(List<ColumnCost> columns) {
+        return computeMeanByBytes(
+                columns, column -> scans.count(column) > 1 ? 0 : Math.max(CACHED_TIME_SHARE, column.getMissRate()));
     }
 
-    /** As {@link #computeCostShare}, but as if no column were cached. */
+    /** Returns an added scan's share of its columns' bytes, if each column is divided equally among its scans. */
     public double computeByteShare(List<ColumnCost> columns) {
-        return computeShare(columns, _ -> 1);
+        return computeMeanByBytes(columns, column -> 1.0 / Math.max(1, scans.count(column)));
     }
 
-    private double computeShare(List<ColumnCost> columns, ToDoubleFunction<ColumnCost> getWeight) {
+    private static double computeMeanByBytes(List<ColumnCost> columns, ToDoubleFunction<ColumnCost> getWeight) {
         double byteCount = 0;
         double chargedBytes = 0;
         for (ColumnCost column : columns) {
             byteCount += column.getBytesPerChunk();
-            chargedBytes +=
-                    column.getBytesPerChunk() * getWeight.applyAsDouble(column) / Math.max(1, scans.count(column));
+            chargedBytes += column.getBytesPerChunk() * getWeight.applyAsDouble(column);
         }
         return byteCount == 0 ? 0 : chargedBytes / byteCount;
     }

@@ -69,6 +69,10 @@ final class DictionaryScan implements ChunkScan {
         }
     }
 
+    int getRowCount() {
+        return rowCount;
+    }
+
     /** Returns the pages that have one of {@code passedRows} in their dictionary, or have no dictionary. */
     BitSet findPages(BitSet passedRows) {
         List<BitSet> rejectedPages = new ArrayList<>();

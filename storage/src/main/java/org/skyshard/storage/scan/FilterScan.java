@@ -6,6 +6,7 @@ import java.util.function.Function;
 /**
  * A scan for a filter, which narrows the rows of its chunk.
  *
+ * @param rowCount the rows of the chunk that the filter may accept, or the entries of its dictionaries
  * @param rowMapping receives the row indexes, in the scan's slices, that have passed the filter. Call it before closing the scan.
  */
-public record FilterScan(ChunkScan scan, Function<BitSet, SelectedRows> rowMapping) {}
+public record FilterScan(ChunkScan scan, long rowCount, Function<BitSet, SelectedRows> rowMapping) {}

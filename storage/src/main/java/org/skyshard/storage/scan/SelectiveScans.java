@@ -42,7 +42,10 @@ public record SelectiveScans(ScanStore store, ScanSizes sizes, ReleaseManifest m
     public FilterScan openColumnFilter(int chunkId, String table, ScanDemand demand, SelectedRows rows) {
         return store.createScan(manifest, chunkId, chunkRead -> {
             ColumnScan scan = openPages(chunkRead, demand, rows);
-            return new FilterScan(scan, indexes -> selectRows(chunkRead, table, scan.findRows(table, indexes)));
+            return new FilterScan(
+                    scan,
+                    manifest.getRowCount(chunkId, table),
+                    indexes -> selectRows(chunkRead, table, scan.findRows(table, indexes)));
         });
     }
 
@@ -53,7 +56,8 @@ public record SelectiveScans(ScanStore store, ScanSizes sizes, ReleaseManifest m
                 return createConstantFilter(chunkRead, SelectedRows.NONE);
             }
             DictionaryScan scan = new DictionaryScan(store, chunkRead, table, column);
-            return new FilterScan(scan, entries -> selectPages(chunkRead, table, scan.findPages(entries)));
+            return new FilterScan(
+                    scan, scan.getRowCount(), entries -> selectPages(chunkRead, table, scan.findPages(entries)));
         });
     }
 
@@ -105,7 +109,7 @@ public record SelectiveScans(ScanStore store, ScanSizes sizes, ReleaseManifest m
 
     private FilterScan createConstantFilter(ChunkRead chunkRead, SelectedRows rows) {
         return new FilterScan(
-                openPages(chunkRead, new ScanDemand(Map.of(), Map.of(), List.of()), SelectedRows.NONE), _ -> rows);
+                openPages(chunkRead, new ScanDemand(Map.of(), Map.of(), List.of()), SelectedRows.NONE), 0, _ -> rows);
     }
 
     private SelectedRows selectPages(ChunkRead chunkRead, String table, BitSet pages) {

@@ -27,6 +27,7 @@ import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.scan.ChunkScan.ScanSegment;
 import org.skyshard.storage.scan.ScanStore;
 import org.skyshard.worker.convoy.StepDispatcher.Work;
+import org.skyshard.worker.prefilter.ScanHistory;
 import org.skyshard.worker.schedule.ChunkTransfers;
 import org.skyshard.worker.schedule.ConvoyKey;
 import org.skyshard.worker.schedule.ScanSchedule;
@@ -46,6 +47,7 @@ public final class ConvoyScheduler implements AutoCloseable {
     private final ScanStore store;
     private final Map<String, ChunkNumbers.Lineage> lineages =
             new MapMaker().weakValues().makeMap();
+    private final ScanHistory.Registry histories = new ScanHistory.Registry();
     private final ConvoySettings settings;
     private final ConvoyCounters counters;
     private final StepDispatcher dispatcher;
@@ -94,6 +96,7 @@ public final class ConvoyScheduler implements AutoCloseable {
                 reader,
                 lineages.computeIfAbsent(manifest.getLineage(), _ -> new ChunkNumbers.Lineage()),
                 schedule.getConvoys(),
+                histories.getHistory(running.getRequest()),
                 expensive,
                 settings.sharing());
         running.reportBacklog(() -> backlogNanos);

@@ -16,29 +16,26 @@ import org.skyshard.storage.scan.ScanDemand;
 import org.skyshard.storage.scan.SelectedRows;
 import org.skyshard.storage.scan.SelectiveScans;
 import org.skyshard.worker.prefilter.Prefilter;
+import org.skyshard.worker.prefilter.PrefilterAccount;
 import org.skyshard.worker.prefilter.PrefilterPlanner;
+import org.skyshard.worker.prefilter.ScanHistory;
 import org.skyshard.worker.schedule.Convoys;
 
 /**
  * Sends each chunk of a task through its {@link Prefilter}s, which share no reads. The task then reads the remaining rows by
- * themselves if that costs less than its share of the shared pass, and otherwise joins that pass. Costs are relative to reading the
+ * themselves if that costs less than they would add to the shared pass, and otherwise joins that pass. Costs are relative to reading the
  * task's columns in the whole chunk. Guarded by the scheduler's lock.
  */
 final class LateMaterialization {
-    /** A smaller task takes about as long as one trial. */
-    private static final long MINIMUM_TASK_BYTES = 1 << 20;
+    /** A smaller scan takes about as long as one trial. */
+    private static final long MINIMUM_SCAN_BYTES = 1 << 20;
     /** Later scans may share a read of all rows, so reading the selected ones must cost clearly less. */
     private static final double MAXIMUM_UNSHARED_COST = 0.6;
-    /** However many scans share a pass, none must wait for it to save less than this. */
-    private static final double MINIMUM_COST_SHARE = 1.0 / 16;
+    /** A scan that needs the shared pass for no chunk waits for none, and frees its slot. That is worth this cost, however little it adds to the pass. */
+    private static final double MINIMUM_EXIT_VALUE = 1.0 / 16;
 
     /** Up to this share of its bytes, a task is in the shared pass during its trials, which then delay it by nothing. */
     private static final double MAXIMUM_SPECULATIVE_SHARE = 0.5;
-
-    /** A later task of a scan has no prefilters if it is this small, and if so many other scans share its columns. */
-    private static final int MAXIMUM_TRANSFERRED_CHUNK_COUNT = 4;
-
-    private static final double MAXIMUM_TRANSFERRED_COST_SHARE = 0.19;
 
     /** The rows that a chunk's prefilters have left, and the cost of reading them. */
     record Selection(SelectedRows rows, double cost) {
@@ -50,6 +47,7 @@ final class LateMaterialization {
     private final ScanTask task;
     private final Convoys convoys;
     private final List<ColumnCost> columns;
+    private final ScanHistory history;
     private final boolean usesRowIds;
     private final List<PrefilterQueue> queues = new ArrayList<>();
     /** One for each queue. */
@@ -63,20 +61,20 @@ final class LateMaterialization {
     private final RoaringBitmap speculativeChunks = new RoaringBitmap();
     /** The chunks that have left the queues for the shared pass. */
     private final RoaringBitmap sharedChunks = new RoaringBitmap();
-    /** The cost so far if no chunk had been sent there. */
-    private double unsharedCost;
 
     private LateMaterialization(
             ScanTask task,
             Convoys convoys,
             SelectiveScans scans,
             List<ColumnCost> columns,
+            ScanHistory history,
             List<Prefilter> prefilters,
             double chunkBytes) {
         this.task = task;
         this.convoys = convoys;
         this.scans = scans;
         this.columns = columns;
+        this.history = history;
         usesRowIds = Stages.streamScans(task.stage).anyMatch(Scan::getRowId);
         for (Prefilter prefilter : prefilters) {
             queues.add(new PrefilterQueue(prefilter, chunkBytes));
@@ -87,35 +85,31 @@ final class LateMaterialization {
     }
 
     /** Returns null if no prefilter is worth a trial. The task must be counted among the scans of {@code columns}. Needs no lock. */
-    static @Nullable LateMaterialization create(ScanTask task, List<ColumnCost> columns, Convoys convoys) {
-        if (task.chunkCount
-                        * columns.stream()
-                                .mapToDouble(ColumnCost::getBytesPerChunk)
-                                .sum()
-                <= MINIMUM_TASK_BYTES) {
+    static @Nullable LateMaterialization create(
+            ScanTask task, List<ColumnCost> columns, Convoys convoys, ScanHistory history) {
+        double chunkBytes =
+                columns.stream().mapToDouble(ColumnCost::getBytesPerChunk).sum();
+        // The size of a later task says nothing about its scan.
+        boolean isSmallScan =
+                task.running.getRequest().getScanAgeNanos() == 0 && task.chunkCount * chunkBytes <= MINIMUM_SCAN_BYTES;
+        if (isSmallScan || !history.mayHavePrefilters()) {
             return null;
         }
         ReleaseReader reader = task.reader;
         SelectiveScans scans =
                 new SelectiveScans(reader.store(), reader.sizes(), reader.manifest(), reader.sliceTable());
-        // The scans of a transfer share their chunk's read only if they join the convoy together.
-        if (task.running.getRequest().getScanAgeNanos() > 0
-                && task.chunkCount <= MAXIMUM_TRANSFERRED_CHUNK_COUNT
-                && computeCostShare(scans, columns) <= MAXIMUM_TRANSFERRED_COST_SHARE) {
-            return null;
-        }
-        PrefilterPlanner planner = new PrefilterPlanner(task.running, scans, task.allRows.demand);
-        double costShare = computeCostShare(scans, columns);
+        PrefilterPlanner planner = new PrefilterPlanner(task.running, scans, task.allRows.demand, history);
+        double exitValue = computeExitValue(scans, columns);
         double byteShare = scans.store().columnSharing.computeByteShare(columns);
         // Beside other scans, even the first trial must fit the allowance.
         List<Prefilter> prefilters = planner.preparePrefilters(
-                costShare,
+                exitValue,
                 byteShare > MAXIMUM_SPECULATIVE_SHARE
-                        ? costShare
-                        : PrefilterQueue.computeAllowance(costShare * task.chunkCount, byteShare));
+                        ? exitValue
+                        : PrefilterAccount.computeAllowance(exitValue * history.getChunkCount(), byteShare));
         return prefilters.isEmpty()
                 ? null
-                : new LateMaterialization(task, convoys, scans, columns, prefilters, planner.getChunkBytes());
+                : new LateMaterialization(task, convoys, scans, columns, history, prefilters, planner.getChunkBytes());
     }
 
     List<TaskPart> listParts() {
@@ -174,15 +168,19 @@ final class LateMaterialization {
     }
 
     /** Passes a chunk, whose selection {@code queue} has narrowed from {@code before} to {@code after}, to the next queue. */
-    void finishPrefilter(PrefilterQueue queue, int chunk, double filterCost, Selection before, Selection after) {
-        double costShare = computeCostShare(scans, columns);
-        queue.recordOutcome(filterCost, computeChargedCost(before, costShare) - computeChargedCost(after, costShare));
-        unsharedCost += filterCost;
+    void finishPrefilter(
+            PrefilterQueue queue,
+            int chunk,
+            double filterCost,
+            Selection before,
+            Selection after,
+            boolean isSelective) {
+        double exitValue = computeExitValue(scans, columns);
+        queue.recordOutcome(
+                filterCost, computeChargedCost(before, exitValue) - computeChargedCost(after, exitValue), isSelective);
+        history.addUnsharedCost(filterCost);
         selections.put(chunk, after);
-        forwardChunks(
-                RoaringBitmap.bitmapOf(chunk),
-                after.rows.isEmpty() ? queues.size() : queues.indexOf(queue) + 1,
-                costShare);
+        forwardChunks(RoaringBitmap.bitmapOf(chunk), after.rows.isEmpty() ? queues.size() : queues.indexOf(queue) + 1);
         dropChunk(queue, chunk);
     }
 
@@ -200,21 +198,20 @@ final class LateMaterialization {
 
     /** Afterwards, chunks wait only in queues that have started one. */
     private void advanceChunks() {
-        double costShare = computeCostShare(scans, columns);
-        double byteShare = scans.store().columnSharing.computeByteShare(columns);
+        double exitValue = computeExitValue(scans, columns);
+        double allowance = PrefilterAccount.computeAllowance(
+                exitValue * history.getChunkCount(), scans.store().columnSharing.computeByteShare(columns));
         for (int index = 0; index < queues.size(); index++) {
             PrefilterQueue queue = queues.get(index);
-            convoys.addChunks(
-                    filterParts.get(index),
-                    queue.startChunks(costShare * task.chunkCount, byteShare, this::tryClaimChunk));
+            convoys.addChunks(filterParts.get(index), queue.startChunks(allowance, this::tryClaimChunk));
             if (queue.isExhausted()) {
-                forwardChunks(queue.waitingChunks, index + 1, costShare);
+                forwardChunks(queue.waitingChunks, index + 1);
                 queue.waitingChunks.clear();
             }
         }
-        // A task that has saved enough in its other chunks need not wait for a pass because of a few dense ones.
+        // Only now is it known whether the scan can leave the pass with all its chunks, including a few dense ones.
         if (queues.stream().allMatch(queue -> queue.startedChunks.isEmpty()) && !sharedChunks.isEmpty()) {
-            if (isWorthReadingAlone(unsharedCost / task.chunkCount, costShare)) {
+            if (isWorthReadingAlone(history.getMeanUnsharedCost(), exitValue)) {
                 readAlone(convoys.removeChunks(task.allRows, sharedChunks));
             } else {
                 selections.keySet().removeIf(sharedChunks::contains);
@@ -231,20 +228,21 @@ final class LateMaterialization {
     }
 
     /** Adds the chunks to a queue or, after the last one, makes them pending for the task's own stage. */
-    private void forwardChunks(RoaringBitmap chunks, int queueIndex, double costShare) {
+    private void forwardChunks(RoaringBitmap chunks, int queueIndex) {
         if (queueIndex < queues.size()) {
             queues.get(queueIndex).waitingChunks.or(chunks);
             return;
         }
+        double marginalCost = scans.store().columnSharing.computeMarginalCost(columns);
         RoaringBitmap sparseChunks = new RoaringBitmap();
         for (int chunk : chunks) {
             double cost = getSelection(chunk).cost;
-            if (isWorthReadingAlone(cost, costShare)) {
+            if (isWorthReadingAlone(cost, marginalCost)) {
                 sparseChunks.add(chunk);
             } else if (cost > MAXIMUM_UNSHARED_COST) {
                 selections.remove(chunk);
             }
-            unsharedCost += getSelection(chunk).cost;
+            history.addUnsharedCost(getSelection(chunk).cost);
         }
         RoaringBitmap denseChunks = RoaringBitmap.andNot(chunks, sparseChunks);
         sharedChunks.or(denseChunks);
@@ -273,15 +271,16 @@ final class LateMaterialization {
         return new TaskPart(task, kind, demand, task.createKey(demand, List.of(cost), false), List.of(cost));
     }
 
-    private static boolean isWorthReadingAlone(double cost, double costShare) {
-        return cost <= MAXIMUM_UNSHARED_COST && cost <= costShare;
+    private static boolean isWorthReadingAlone(double cost, double sharedCost) {
+        return cost <= MAXIMUM_UNSHARED_COST && cost <= sharedCost;
     }
 
-    private static double computeChargedCost(Selection selection, double costShare) {
-        return isWorthReadingAlone(selection.cost, costShare) ? selection.cost : costShare;
+    private static double computeChargedCost(Selection selection, double exitValue) {
+        return isWorthReadingAlone(selection.cost, exitValue) ? selection.cost : exitValue;
     }
 
-    private static double computeCostShare(SelectiveScans scans, List<ColumnCost> columns) {
-        return Math.max(MINIMUM_COST_SHARE, scans.store().columnSharing.computeCostShare(columns));
+    /** Returns what the scan may spend on a mean chunk to leave the shared pass altogether. */
+    private static double computeExitValue(SelectiveScans scans, List<ColumnCost> columns) {
+        return Math.max(MINIMUM_EXIT_VALUE, scans.store().columnSharing.computeMarginalCost(columns));
     }
 }

@@ -18,10 +18,6 @@ final class MeanCost implements ColumnCost {
         mean += (cost - mean) / ++sampleCount;
     }
 
-    boolean hasSamples() {
-        return sampleCount > 0;
-    }
-
     double getMean() {
         return mean;
     }

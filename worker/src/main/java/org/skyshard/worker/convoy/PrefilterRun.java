@@ -20,6 +20,9 @@ import org.slf4j.LoggerFactory;
 final class PrefilterRun implements AttachedScan {
     private static final Logger LOG = LoggerFactory.getLogger(PrefilterRun.class);
 
+    /** A prefilter that accepts more of its rows is unlikely to reject whole pages of another chunk. */
+    private static final double MAXIMUM_SELECTIVE_SHARE = 1.0 / 16;
+
     private final ScanTask task;
     private final LateMaterialization state;
     private final PrefilterQueue queue;
@@ -121,10 +124,18 @@ final class PrefilterRun implements AttachedScan {
                     chunk,
                     before.cost(),
                     after.cost());
-            state.finishPrefilter(queue, chunk, filterCostBytes / fullCostBytes, before, after);
+            state.finishPrefilter(queue, chunk, filterCostBytes / fullCostBytes, before, after, isSelective());
         } else {
             state.dropChunk(queue, chunk);
         }
+    }
+
+    private boolean isSelective() {
+        return after.cost() <= before.cost() / 2
+                || isActive()
+                        && passedRows.cardinality()
+                                < MAXIMUM_SELECTIVE_SHARE
+                                        * Objects.requireNonNull(filter).rowCount();
     }
 
     private void narrowSelection(SelectedRows passed) {

@@ -12,6 +12,7 @@ import org.skyshard.plan.Stage;
 import org.skyshard.plan.StageOutput;
 import org.skyshard.storage.scan.ColumnCost;
 import org.skyshard.storage.scan.ScanDemand;
+import org.skyshard.worker.prefilter.ScanHistory;
 import org.skyshard.worker.schedule.ConvoyKey;
 import org.skyshard.worker.schedule.Convoys;
 
@@ -43,6 +44,7 @@ final class ScanTask {
 
     private final Fragment fragment;
     private final Convoys convoys;
+    private final ScanHistory history;
     private final boolean expensive;
     private final boolean sharing;
     private final List<ColumnCost> columns;
@@ -56,12 +58,14 @@ final class ScanTask {
             ReleaseReader reader,
             ChunkNumbers.Lineage lineage,
             Convoys convoys,
+            ScanHistory history,
             boolean expensive,
             boolean sharing) {
         this.running = running;
         this.fragment = fragment;
         this.reader = reader;
         this.convoys = convoys;
+        this.history = history;
         this.expensive = expensive;
         this.sharing = sharing;
         stage = running.getStage();
@@ -74,11 +78,14 @@ final class ScanTask {
 
         allRows = new TaskPart(this, TaskPart.Kind.ALL_ROWS, demand, key, columns);
         unsharedRows = new TaskPart(this, TaskPart.Kind.ALL_ROWS, demand, createKey(demand, columns, false), columns);
-        reader.store().columnSharing.addScan(columns);
+        // The tasks of one scan have different chunks, so they share no read.
+        if (history.addTask(chunkCount)) {
+            reader.store().columnSharing.addScan(columns);
+        }
         try {
-            late = LateMaterialization.create(this, columns, convoys);
+            late = LateMaterialization.create(this, columns, convoys, history);
         } catch (RuntimeException | Error e) {
-            reader.store().columnSharing.removeScan(columns);
+            removeFromSharing();
             throw e;
         }
     }
@@ -145,10 +152,16 @@ final class ScanTask {
 
     /** Needs no lock. */
     void closeFragments() {
-        reader.store().columnSharing.removeScan(columns);
+        removeFromSharing();
         fragment.close();
         if (late != null) {
             late.closeFragments();
+        }
+    }
+
+    private void removeFromSharing() {
+        if (history.removeTask()) {
+            reader.store().columnSharing.removeScan(columns);
         }
     }
 

@@ -11,7 +11,8 @@ import org.skyshard.storage.scan.SelectedRows;
  * @param fragment is prepared, executes the scan's slices, and outputs row IDs in its last column; null if the scan has no slices
  * @param estimatedCost relative to reading all of the stage's columns in an average chunk
  */
-public record Prefilter(ScanFactory scanFactory, @Nullable Fragment fragment, double estimatedCost) {
+public record Prefilter(
+        ScanFactory scanFactory, @Nullable Fragment fragment, double estimatedCost, PrefilterAccount account) {
     public interface ScanFactory {
         /** @param rows those that earlier prefilters have left */
         FilterScan openScan(int chunkId, SelectedRows rows);

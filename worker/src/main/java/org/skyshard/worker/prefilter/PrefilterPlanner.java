@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
 public final class PrefilterPlanner {
     private static final Logger LOG = LoggerFactory.getLogger(PrefilterPlanner.class);
 
-    /** A prefilter that costs more of the task's share of a pass leaves too little to gain. */
+    /** A prefilter that costs more of what leaving the shared pass is worth leaves too little to gain. */
     private static final double MAXIMUM_COST_RATIO = 0.6;
     /** Some of a prefilter's conditions also run by themselves if that costs this much less. */
     private static final double MINIMUM_SUBSET_SAVING = 1.0 / 16;
@@ -66,11 +66,13 @@ public final class PrefilterPlanner {
     private final Stage stage;
     private final SelectiveScans scans;
     private final ScanDemand demand;
+    private final ScanHistory history;
     private final double chunkBytes;
     private final List<FilterChain> chains;
 
     /** @param demand the stage's own */
-    public PrefilterPlanner(RunningTask task, SelectiveScans scans, ScanDemand demand) {
+    public PrefilterPlanner(RunningTask task, SelectiveScans scans, ScanDemand demand, ScanHistory history) {
+        this.history = history;
         this.task = task;
         this.scans = scans;
         this.demand = demand;
@@ -85,27 +87,34 @@ public final class PrefilterPlanner {
     }
 
     /**
-     * Prepares prefilters that together cost no more than the task's share of a shared pass. The caller closes their fragments.
+     * Prepares prefilters that together cost no more than leaving the shared pass is worth. The caller closes their fragments.
      *
-     * @param costShare that share, relative to reading the stage's columns alone
+     * @param exitValue that value, relative to reading the stage's columns alone
      * @param costLimit a further limit for each prefilter
      */
-    public List<Prefilter> preparePrefilters(double costShare, double costLimit) {
-        double maximumCost = Math.min(costLimit, MAXIMUM_COST_RATIO * costShare);
+    public List<Prefilter> preparePrefilters(double exitValue, double costLimit) {
+        double maximumCost = Math.min(costLimit, MAXIMUM_COST_RATIO * exitValue);
         List<Prefilter> prefilters = new ArrayList<>();
         double seekCost = scans.getSeekBytes() / chunkBytes;
         Prefilter.ScanFactory directoryScans = seekCost <= maximumCost ? planDirectoryScans() : null;
-        if (directoryScans != null) {
-            prefilters.add(new Prefilter(directoryScans, null, seekCost));
+        PrefilterAccount directoryAccount =
+                directoryScans == null ? null : history.openAccount(ScanHistory.PrefilterKey.DIRECTORIES);
+        if (directoryScans != null && directoryAccount != null) {
+            prefilters.add(new Prefilter(directoryScans, null, seekCost, directoryAccount));
         }
-        double remainingCost = costShare;
+        double remainingCost = exitValue;
         for (Candidate candidate : listCandidates(maximumCost)) {
             remainingCost -= candidate.cost;
             if (remainingCost < 0 || prefilters.size() == MAXIMUM_PREFILTER_COUNT) {
                 break;
             }
+            PrefilterAccount account = history.openAccount(new ScanHistory.PrefilterKey(
+                    chains.indexOf(candidate.chain), candidate.columns, candidate.readsDictionaries));
+            if (account == null) {
+                continue;
+            }
             try {
-                prefilters.add(prepareCandidate(candidate));
+                prefilters.add(prepareCandidate(candidate, account));
             } catch (SkyshardException e) {
                 LOG.debug("a prefilter cannot be prepared", e);
             } catch (RuntimeException | Error e) {
@@ -113,6 +122,7 @@ public final class PrefilterPlanner {
                 throw e;
             }
         }
+        history.finishPlanning();
         return prefilters;
     }
 
@@ -200,7 +210,7 @@ public final class PrefilterPlanner {
                 && distinctCount <= table.rowCount() / MINIMUM_ROWS_PER_ENTRY;
     }
 
-    private Prefilter prepareCandidate(Candidate candidate) {
+    private Prefilter prepareCandidate(Candidate candidate, PrefilterAccount account) {
         String table = candidate.chain.scan.getTable();
         Stage.Builder filterStage = stage.toBuilder()
                 .clearOutput()
@@ -224,10 +234,13 @@ public final class PrefilterPlanner {
                     return skipsRows
                             ? filter
                             : new FilterScan(
-                                    filter.scan(), filter.rowMapping().andThen(SelectedRows::includeAllChildren));
+                                    filter.scan(),
+                                    filter.rowCount(),
+                                    filter.rowMapping().andThen(SelectedRows::includeAllChildren));
                 },
                 fragment,
-                candidate.cost);
+                candidate.cost,
+                account);
     }
 
     /** Another scan of the table may need the rows that the chain rejects, and skipping rows changes the row IDs. */
@@ -267,7 +280,7 @@ public final class PrefilterPlanner {
     }
 
     private double getJoinedByteLimit() {
-        return MAXIMUM_JOINED_SHARE * chunkBytes * task.getUnits().getCardinality();
+        return MAXIMUM_JOINED_SHARE * chunkBytes * history.getChunkCount();
     }
 
     private double getInputByteLimit() {
