@@ -11,11 +11,15 @@ import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.metadata.ZooKeeperStore;
+import org.skyshard.cluster.proto.ArchiveCheckRequest;
+import org.skyshard.cluster.proto.ArchiveHealth;
+import org.skyshard.cluster.proto.ArchiveServiceGrpc;
 import org.skyshard.cluster.proto.DrainProgress;
 import org.skyshard.cluster.proto.DrainRequest;
 import org.skyshard.cluster.proto.DrainServiceGrpc;
 import org.skyshard.cluster.proto.EmptyMessage;
 import org.skyshard.cluster.proto.JobReplication;
+import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.cluster.proto.ReplicaServiceGrpc;
 import org.skyshard.cluster.proto.ReplicationReport;
 import org.skyshard.cluster.proto.ReplicationServiceGrpc;
@@ -159,6 +163,31 @@ public final class ClusterAdministration implements AutoCloseable {
                                 .stream())
                         .flatMap(response -> response.getUnrepairedList().stream())
                         .toList();
+    }
+
+    /** Returns the state of each release's archive, from the first coordinator that answers. */
+    public List<ArchiveHealth> checkArchives(boolean verifyChecksums) {
+        if (new CatalogStore(metadata)
+                .readLatestCatalog().listCompleteReleases().stream().noneMatch(ReleaseRecord::hasArchive)) {
+            return List.of();
+        }
+        SkyshardException lastFailure = new SkyshardException(ErrorCode.UNAVAILABLE, "no coordinator is registered");
+        for (NodeInfo coordinator : membership.getCoordinators()) {
+            try {
+                return NodeCalls.callWhileRegistered(
+                                membership,
+                                coordinator,
+                                () -> ArchiveServiceGrpc.newBlockingStub(
+                                                channels.getChannel(coordinator, PriorityClass.BULK))
+                                        .checkArchives(ArchiveCheckRequest.newBuilder()
+                                                .setVerifyChecksums(verifyChecksums)
+                                                .build()))
+                        .getArchivesList();
+            } catch (SkyshardException failure) {
+                lastFailure = failure;
+            }
+        }
+        throw lastFailure;
     }
 
     private JobReplication fetchJobReplication(NodeInfo coordinator) {

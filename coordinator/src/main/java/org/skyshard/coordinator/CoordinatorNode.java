@@ -213,6 +213,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 .addDiskBoundService(new FileRelayService(runtime.getFileStore(), runtime.getReplicatedFiles()));
         runtime.getServer().addService(runningQueries);
         runtime.getServer().addService(loadStatuses);
+        runtime.getServer().addService(releases.getArchives());
         preparer.warmUp();
         router.start();
         periodicTasks.forEach(BackgroundTask::startWithRun);

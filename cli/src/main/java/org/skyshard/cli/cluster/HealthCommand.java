@@ -10,7 +10,9 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.skyshard.cli.terminal.TextTable;
 import org.skyshard.cluster.ClusterAdministration;
+import org.skyshard.cluster.proto.ArchiveHealth;
 import org.skyshard.cluster.proto.DegradedUnit;
 import org.skyshard.cluster.proto.ReleaseReplication;
 import org.skyshard.cluster.proto.ReplicationReport;
@@ -44,15 +46,18 @@ final class HealthCommand implements Callable<Integer> {
 
     @Option(
             names = "--checksums",
-            description = "Read every byte of every replica, to find damage that has not changed a file's size.")
+            description =
+                    "Read every byte of every replica and archive, to find damage that has not changed a file's size.")
     private boolean verifiesChecksums;
 
     @Override
     public Integer call() throws IOException {
         ReplicationReport report;
         JobHealth jobs;
+        List<ArchiveHealth> archives;
         List<String> problems = new ArrayList<>();
         try (ClusterAdministration administration = address.openAdministration()) {
+            archives = administration.checkArchives(verifiesChecksums);
             report = administration.fetchReplicationReport();
             jobs = JobHealth.fetchHealth(administration);
             // The coordinators know only of damage that something has found, so success needs a check of every file.
@@ -70,6 +75,11 @@ final class HealthCommand implements Callable<Integer> {
         printReleases(report);
         printWorkers(report);
         report.getReleasesList().forEach(this::printDegradedUnits);
+        printArchives(archives);
+        archives.stream()
+                .map(ArchiveHealth::getProblem)
+                .filter(problem -> !problem.isEmpty())
+                .forEach(problems::add);
         jobs.printSummary();
         problems.addAll(listProblems(report));
         problems.addAll(jobs.listProblems(ignoresLostJobs));
@@ -100,6 +110,21 @@ final class HealthCommand implements Callable<Integer> {
                     release.getUnavailableUnitCount(),
                     release.getMoving() ? "yes" : "no",
                     release.getMovingBytes());
+        }
+    }
+
+    private static void printArchives(List<ArchiveHealth> archives) {
+        if (!archives.isEmpty()) {
+            System.out.println();
+            TextTable.printRows(
+                    List.of("ARCHIVE OF", "STATE", "URL"),
+                    archives.stream()
+                            .map(archive -> List.of(
+                                    archive.getRelease(),
+                                    archive.getProblem().isEmpty() ? "verified" : "unverified",
+                                    archive.getUrl()))
+                            .toList(),
+                    System.out);
         }
     }
 

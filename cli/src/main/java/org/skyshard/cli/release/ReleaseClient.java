@@ -17,10 +17,14 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.RequestRepeater;
 import org.skyshard.common.client.TapClient;
+import org.skyshard.coordinator.archive.ArchiveStatus;
+import org.skyshard.coordinator.archive.ArchivedRelease;
 import org.skyshard.coordinator.release.GenerateRequest;
 import org.skyshard.coordinator.release.LoadRequest;
 import org.skyshard.coordinator.release.LoadStatus;
 import org.skyshard.coordinator.release.ReleaseContents;
+import org.skyshard.coordinator.release.ReleaseService;
+import org.skyshard.coordinator.release.RestoreRequest;
 import org.skyshard.tap.admin.ReleaseRoutes;
 import org.skyshard.tap.http.Json;
 
@@ -53,6 +57,53 @@ public final class ReleaseClient implements AutoCloseable {
     /** Generates a catalog, and returns once the release is staged. */
     public LoadStatus generateRelease(GenerateRequest request, Consumer<LoadStatus> progressListener) {
         return waitForLoad(sendRequest("POST", "/admin/generations", request, LoadStatus.class), progressListener);
+    }
+
+    /** Copies a release to {@code url}, and returns the URL's normal form once the archive is verified. */
+    public String archiveRelease(String name, String url, Consumer<ArchiveStatus> progressListener) {
+        String path = getPath(name) + "/archive";
+        ArchiveStatus status =
+                sendRequest("POST", path, new ReleaseRoutes.ArchiveRequest(url, null), ArchiveStatus.class);
+        String normalUrl = status.url();
+        while (status.state() == ArchiveStatus.State.RUNNING && status.url().equals(normalUrl)) {
+            progressListener.accept(status);
+            status = pollStatus(path, ArchiveStatus.class, "the archive");
+        }
+        if (!status.url().equals(normalUrl)) {
+            throw new SkyshardException(
+                    ErrorCode.CONFLICT, "another command archives " + name + " in " + status.url() + " instead");
+        }
+        if (status.errorCode() != null) {
+            throw new SkyshardException(status.errorCode(), status.message());
+        }
+        return normalUrl;
+    }
+
+    /** Returns the releases at {@code url} in the order of their restore; all of them if {@code selectors} is empty. */
+    public List<ArchivedRelease> listArchivedReleases(String url, List<String> selectors) {
+        return List.of(sendRequest(
+                "POST",
+                "/admin/archive-listings",
+                new ReleaseRoutes.ArchiveRequest(url, selectors),
+                ArchivedRelease[].class));
+    }
+
+    /** Restores one release, and returns once it is staged. */
+    public LoadStatus restoreRelease(RestoreRequest request, Consumer<LoadStatus> progressListener) {
+        return waitForLoad(sendRequest("POST", "/admin/restores", request, LoadStatus.class), progressListener);
+    }
+
+    /** Returns once each chunk has the new number of replicas, or one in each live failure domain. Surplus replicas are deleted later. */
+    public ReleaseService.Replication setReplication(String name, int replicationFactor, Runnable progressListener) {
+        String path = getPath(name) + "/replication";
+        ReleaseService.Replication replication =
+                sendRequest("POST", path, replicationFactor, ReleaseService.Replication.class);
+        while (replication.replicas() < replication.attainableReplicas()
+                || replication.replicas() > replication.factor()) {
+            progressListener.run();
+            replication = pollStatus(path, ReleaseService.Replication.class, "the change");
+        }
+        return replication;
     }
 
     public List<ReleaseStatus> listReleases() {
@@ -112,27 +163,30 @@ public final class ReleaseClient implements AutoCloseable {
         LoadStatus status = initialStatus;
         while (status.state() == LoadStatus.State.RUNNING) {
             progressListener.accept(status);
-            try {
-                Thread.sleep(POLL_INTERVAL);
-                status = sendRequest(
-                        "GET",
-                        "/admin/loads/" + encodeSegment(status.release()) + "?coordinator="
-                                + encodeSegment(Strings.nullToEmpty(status.coordinator())),
-                        null,
-                        LoadStatus.class);
-            } catch (InterruptedException | SkyshardException e) {
-                SkyshardException failure = SkyshardException.classify(e);
-                throw new SkyshardException(
-                        failure.getCode(),
-                        failure.getMessage()
-                                + "; the load continues in the cluster: repeat the command, with any coordinator, to wait for it",
-                        e);
-            }
+            status = pollStatus(
+                    "/admin/loads/" + encodeSegment(status.release()) + "?coordinator="
+                            + encodeSegment(Strings.nullToEmpty(status.coordinator())),
+                    LoadStatus.class,
+                    "the load");
         }
         if (status.errorCode() != null) {
             throw new SkyshardException(status.errorCode(), status.message());
         }
         return status;
+    }
+
+    private <T> T pollStatus(String path, Class<T> statusType, String operation) {
+        try {
+            Thread.sleep(POLL_INTERVAL);
+            return sendRequest("GET", path, null, statusType);
+        } catch (InterruptedException | SkyshardException e) {
+            SkyshardException failure = SkyshardException.classify(e);
+            throw new SkyshardException(
+                    failure.getCode(),
+                    failure.getMessage() + "; " + operation
+                            + " continues in the cluster: repeat the command, with any coordinator, to wait for it",
+                    e);
+        }
     }
 
     private <T> T sendRequest(String method, String path, @Nullable Object body, Class<T> responseType) {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.skyshard.coordinator.release.GenerateRequest;
 import org.skyshard.coordinator.release.LoadRequest;
 import org.skyshard.coordinator.release.LoadStatus;
 import org.skyshard.coordinator.release.ReleaseContents;
+import org.skyshard.coordinator.release.ReleaseService;
 import org.skyshard.tap.http.Json;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -148,25 +150,104 @@ public final class ReleaseCommand {
         }
     }
 
-    @Command(name = "set", description = "Change who may read a staged or published release.")
+    @Command(name = "set", description = "Change the readers or the replication of a staged or published release.")
     void setProperties(
             @Parameters(paramLabel = "NAME") String name,
             @Option(
                             names = "--readers",
-                            required = true,
                             split = ",",
                             paramLabel = "GROUP",
                             description =
                                     "The groups that may see and query it, beside operators; PUBLIC for everyone.")
+                    @Nullable
                     List<String> readers,
+            @Option(
+                            names = "--replication",
+                            paramLabel = "N",
+                            description = "Replicas of each chunk. One replica needs a verified archive.")
+                    @Nullable
+                    Integer replicationFactor,
             @Mixin ConnectionOptions connection) {
+        if (readers == null && replicationFactor == null) {
+            throw new SkyshardException(ErrorCode.INVALID_INPUT, "give --readers or --replication");
+        }
         try (ReleaseClient client = new ReleaseClient(connection.createClient())) {
-            client.setReaders(name, readers.stream().map(String::strip).toList());
-            System.out.println("The readers of " + name + " are " + String.join(",", readers) + ".");
+            if (readers != null) {
+                client.setReaders(name, readers.stream().map(String::strip).toList());
+                System.out.println("The readers of " + name + " are " + String.join(",", readers) + ".");
+            }
+            if (replicationFactor != null) {
+                ReleaseService.Replication replication;
+                try (ProgressLine progress = new ProgressLine()) {
+                    replication = client.setReplication(
+                            name,
+                            replicationFactor,
+                            () -> progress.showCount(
+                                    name + ": adding replicas",
+                                    0,
+                                    0,
+                                    "'skyshard cluster health' shows the bytes to move"));
+                }
+                System.out.println("The replication factor of " + name + " is " + replication.factor()
+                        + "; each chunk has " + replication.replicas() + " replica(s)"
+                        + (replication.replicas() < replication.factor()
+                                ? " until the cluster has more failure domains."
+                                : "."));
+            }
         }
     }
 
-    @Command(name = "verify", description = "Checksum every replica and repair the bad ones; fails if it finds any.")
+    @Command(
+            name = "archive",
+            description =
+                    "Copy a release to an archive, and verify it there. Repeating the command resumes it, or repairs the archive.")
+    void archiveRelease(
+            @Parameters(index = "0", paramLabel = "NAME") String name,
+            @Parameters(
+                            index = "1",
+                            paramLabel = "URL",
+                            description =
+                                    "s3://BUCKET/PREFIX, or file:///DIRECTORY on every node. Versions at one URL share their files.")
+                    String url,
+            @Mixin ConnectionOptions connection) {
+        try (ReleaseClient client = new ReleaseClient(connection.createClient())) {
+            new ArchiveCommands(client, url).archiveRelease(name);
+        }
+    }
+
+    @Command(
+            name = "restore",
+            description = "Stage the releases of an archive. Repeating the command resumes an interrupted restore.")
+    void restoreReleases(
+            @Parameters(paramLabel = "URL", description = "The URL that 'release archive' was given.") String url,
+            @Option(
+                            names = "--release",
+                            split = ",",
+                            paramLabel = "NAME",
+                            description = "Restore only these (default: all).")
+                    @Nullable
+                    List<String> names,
+            @Option(
+                            names = "--replication",
+                            paramLabel = "N",
+                            description = "Replicas of each chunk (default: as it was loaded).")
+                    @Nullable
+                    Integer replication,
+            @Option(
+                            names = "--publish",
+                            description = "Make the newest release the current one, and publish the catalogs.")
+                    boolean publishes,
+            @Mixin ConnectionOptions connection) {
+        try (ReleaseClient client = new ReleaseClient(connection.createClient())) {
+            new ArchiveCommands(client, url)
+                    .restoreReleases(Objects.requireNonNullElse(names, List.of()), replication, publishes);
+        }
+    }
+
+    @Command(
+            name = "verify",
+            description =
+                    "Checksum every replica and the archive, and repair the bad replicas; fails if it finds a problem.")
     void verifyRelease(@Parameters(paramLabel = "NAME") String name, @Mixin ConnectionOptions connection) {
         List<String> problems;
         try (ReleaseClient client = new ReleaseClient(connection.createClient());
@@ -306,7 +387,7 @@ public final class ReleaseCommand {
                 isLoading ? "" : formatBytes(release.ownBytes()));
     }
 
-    private static void printSummary(ReleaseContents.Summary summary, double seconds) {
+    static void printSummary(ReleaseContents.Summary summary, double seconds) {
         System.out.printf(
                 Locale.ROOT,
                 "Staged %s in %.1f s: %,d chunks, %d replica(s) of each.%n",

@@ -148,7 +148,7 @@ public final class Placement {
     }
 
     /** Returns a new map of the failure domain of each worker, which is needed while the worker is down. */
-    SortedMap<String, String> mapFailureDomains() {
+    public SortedMap<String, String> mapFailureDomains() {
         SortedMap<String, String> domainsById = new TreeMap<>();
         for (int worker = 0; worker < workerIds.size(); worker++) {
             domainsById.put(workerIds.get(worker), failureDomains.get(worker));
@@ -185,6 +185,11 @@ public final class Placement {
         int[] slots = new int[units.length * replicaCount];
         Arrays.setAll(slots, slot -> getWorkerIndex(units[slot / replicaCount], slot % replicaCount));
         return fromSlots(mapFailureDomains(), replicationFactor, replicaCount, slots);
+    }
+
+    /** Returns the same replicas with another replication factor, which must be at least their number. */
+    public Placement withReplicationFactor(int newReplicationFactor) {
+        return new Placement(workerIds, failureDomains, newReplicationFactor, replicaCount, workerIndexes);
     }
 
     /** Returns the same replicas in an order that balances scans. */

@@ -17,11 +17,24 @@ public final class ReplicaIndex {
     private final String[] holderIds;
     private final BitSet surplusEntries = new BitSet();
 
-    /** The units of which each file has a verified copy, although perhaps no single worker has all. */
+    /** The units of which each file has a verified or archived copy, although perhaps no single worker has all. */
     private final BitSet dispersedUnits;
 
     public ReplicaIndex(int unitCount, Map<String, VerifiedReplicas> replicasByWorker) {
+        this(unitCount, replicasByWorker, false);
+    }
+
+    /** The archive counts only once a worker reports, so that the repair delay does not elapse during an outage of all workers. */
+    public ReplicaIndex(int unitCount, Map<String, VerifiedReplicas> replicasByWorker, boolean hasArchive) {
         this(unitCount, replicasByWorker, findDispersedUnits(replicasByWorker.values()));
+        if (hasArchive && !replicasByWorker.isEmpty()) {
+            BitSet archivedUnits = new BitSet();
+            archivedUnits.set(0, unitCount);
+            replicasByWorker
+                    .values()
+                    .forEach(replicas -> replicas.getUnarchivedUnitsList().forEach(archivedUnits::clear));
+            dispersedUnits.or(archivedUnits);
+        }
     }
 
     ReplicaIndex(int unitCount, Map<String, VerifiedReplicas> replicasByWorker, BitSet dispersedUnits) {
@@ -60,7 +73,7 @@ public final class ReplicaIndex {
         return units;
     }
 
-    /** Returns whether a worker can fetch every file of the unit, from one holder or from several. */
+    /** Returns whether a worker can fetch every file of the unit, from one holder, from several, or from the archive. */
     public boolean isRestorable(int unit) {
         return countHolders(unit) > 0 || dispersedUnits.get(unit);
     }

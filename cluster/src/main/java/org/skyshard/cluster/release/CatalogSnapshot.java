@@ -23,6 +23,34 @@ public record CatalogSnapshot(CatalogRecord catalog, int version) {
                 && first.getTargetPlacement().equals(second.getTargetPlacement());
     }
 
+    /** Gives {@code target} the placements and the replication factor of {@code source}, and returns it. */
+    static ReleaseRecord.Builder copyPlacements(ReleaseRecord source, ReleaseRecord.Builder target) {
+        target.setPlacement(source.getPlacement()).setReplicationFactor(source.getReplicationFactor());
+        return source.hasTargetPlacement()
+                ? target.setTargetPlacement(source.getTargetPlacement())
+                : target.clearTargetPlacement();
+    }
+
+    /** See {@code ReleaseManifest.getOriginHash}. */
+    public static String getOriginHash(ReleaseRecord release) {
+        return release.getOriginHash().isEmpty() ? release.getManifestHash() : release.getOriginHash();
+    }
+
+    public static boolean isStagedOrPublished(ReleaseRecord release) {
+        return getState(release) == ReleaseState.STAGED || getState(release) == ReleaseState.PUBLISHED;
+    }
+
+    /** Fails with NOT_FOUND, or with CONFLICT unless the release is staged or published. {@code operation} completes the phrase "cannot ...". */
+    public ReleaseRecord getStagedRelease(String name, String operation) {
+        ReleaseRecord release = getByName(name);
+        if (!isStagedOrPublished(release)) {
+            throw new SkyshardException(
+                    ErrorCode.CONFLICT,
+                    "cannot " + operation + " release " + name + ", because it is " + release.getState());
+        }
+        return release;
+    }
+
     /** See {@code ReleaseManifest.getLineage}. */
     public static String getLineage(ReleaseRecord release) {
         return release.getLineage().isEmpty() ? release.getDirectory() : release.getLineage();
@@ -55,7 +83,7 @@ public record CatalogSnapshot(CatalogRecord catalog, int version) {
                                 && release.getBaseHash().equals(base.getManifestHash()));
     }
 
-    Optional<ReleaseRecord> findByName(String name) {
+    public Optional<ReleaseRecord> findByName(String name) {
         return catalog.getReleasesList().stream()
                 .filter(release -> release.getName().equals(name))
                 .findFirst();
@@ -80,7 +108,7 @@ public record CatalogSnapshot(CatalogRecord catalog, int version) {
     }
 
     /** Returns the catalogs that are stored with the chunks of {@code parent}. */
-    List<ReleaseRecord> listDependents(ReleaseRecord parent) {
+    public List<ReleaseRecord> listDependents(ReleaseRecord parent) {
         return listCompleteReleases().stream()
                 .filter(release ->
                         parent.hasManifest() && release.getParentHash().equals(parent.getManifestHash()))
@@ -95,12 +123,7 @@ public record CatalogSnapshot(CatalogRecord catalog, int version) {
         CatalogRecord.Builder changed = removeRelease(release.getName()).addReleases(release);
         CatalogSnapshot parents = new CatalogSnapshot(changed.build(), version);
         for (ReleaseRecord.Builder dependent : changed.getReleasesBuilderList()) {
-            parents.findByHash(dependent.getParentHash()).ifPresent(parent -> {
-                dependent.setPlacement(parent.getPlacement()).clearTargetPlacement();
-                if (parent.hasTargetPlacement()) {
-                    dependent.setTargetPlacement(parent.getTargetPlacement());
-                }
-            });
+            parents.findByHash(dependent.getParentHash()).ifPresent(parent -> copyPlacements(parent, dependent));
         }
         return changed;
     }

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.skyshard.cluster.file.FileStore;
 import org.skyshard.cluster.metadata.CommitConflictException;
@@ -15,6 +16,7 @@ import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.metadata.UnknownCommitOutcomeException;
 import org.skyshard.cluster.metadata.VersionedValue;
 import org.skyshard.cluster.proto.CatalogRecord;
+import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 
@@ -131,6 +133,18 @@ public final class CatalogStore {
                 // The next iteration reads the outcome back.
             }
         }
+    }
+
+    /** Replaces the record of a release, as {@link #updateCatalog} does, and returns it. Returns nothing if the release was deleted. */
+    public Optional<ReleaseRecord> updateRelease(String manifestHash, UnaryOperator<ReleaseRecord> change) {
+        return updateCatalog(snapshot -> snapshot
+                        .findByHash(manifestHash)
+                        .flatMap(release ->
+                                Optional.of(change.apply(release)).filter(changed -> !changed.equals(release)))
+                        .map(changed -> snapshot.createUpdate(snapshot.putRelease(changed)))
+                        .stream()
+                        .toList())
+                .findByHash(manifestHash);
     }
 
     /** Returns whether {@code files} has the directory of a release in the catalog. */

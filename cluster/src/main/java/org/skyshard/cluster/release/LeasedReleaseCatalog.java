@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.BackgroundTask;
@@ -44,6 +45,7 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     private final DroppedFileCollector collector;
     private final ReleaseTransitions transitions;
     private final ReplicationReporter reporter;
+    private final ReplicationChanger changer;
     private final MaintenanceRoles roles;
     private final Subscription damageReports;
     private final CatalogLease lease;
@@ -83,6 +85,7 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
         ReplicaMonitor monitor = new ReplicaMonitor(services);
         damageReports = services.replicatedFiles().addDamageListener(monitor::reportDamage);
         reporter = new ReplicationReporter(services, catalogFiles, monitor, lease::getSnapshot);
+        changer = new ReplicationChanger(services, catalogFiles, monitor);
         roles = new MaintenanceRoles(services);
         ReplicationManager replication = new ReplicationManager(services, catalogFiles, monitor, reporter, roles);
         tasks = List.of(
@@ -203,7 +206,8 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
                         CatalogSnapshot.getLineage(release),
                         release.getTotalBytes() - release.getInheritedBytes(),
                         release.getParentHash(),
-                        release.getReadersList()))
+                        release.getReadersList(),
+                        release.getArchive().getUrl()))
                 .sorted(Comparator.comparing(ReleaseStatus::name))
                 .toList();
     }
@@ -263,8 +267,8 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
             ReleaseManifest manifest,
             Placement placement,
             Supplier<List<NodeInfo>> usableWorkers,
-            Instant lastInputChangeTime) {
-        stager.stageRelease(manifest, placement, usableWorkers, lastInputChangeTime);
+            ReleaseRecord properties) {
+        stager.stageRelease(manifest, placement, usableWorkers, properties);
         lease.awaitRenewal();
     }
 
@@ -290,6 +294,12 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     @Override
     public void publishRelease(String name) {
         transitions.publishRelease(name);
+    }
+
+    @Override
+    public void setReplication(String name, int replicationFactor, Consumer<ReleaseRecord> archiveCheck) {
+        changer.setReplication(name, replicationFactor, archiveCheck);
+        lease.awaitRenewal();
     }
 
     @Override

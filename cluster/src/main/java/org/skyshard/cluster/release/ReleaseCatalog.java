@@ -5,12 +5,14 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.placement.ReplicaPolicy;
+import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.cluster.proto.ReplicationReport;
 import org.skyshard.storage.release.ReleaseManifest;
 
@@ -96,21 +98,29 @@ public interface ReleaseCatalog {
      *     {@code placement} is not safe by the {@link ReplicaPolicy} of {@code usableWorkers}
      */
     default void stageRelease(ReleaseManifest manifest, Placement placement, Supplier<List<NodeInfo>> usableWorkers) {
-        stageRelease(manifest, placement, usableWorkers, Instant.EPOCH);
+        stageRelease(manifest, placement, usableWorkers, ReleaseRecord.getDefaultInstance());
     }
 
     /** Returns the time that the staging has recorded, or else that of the staging itself. */
     Instant getLastInputChangeTime(ReleaseStatus release);
 
-    /** Also records {@code lastInputChangeTime}, which is from the clock of the input files' file system. */
+    /** Also stores the fields that are set in {@code properties}. One with an archive has the readers of a restored release, which replace the base's. */
     void stageRelease(
             ReleaseManifest manifest,
             Placement placement,
             Supplier<List<NodeInfo>> usableWorkers,
-            Instant lastInputChangeTime);
+            ReleaseRecord properties);
 
     /** Makes a release current, or an external catalog visible. On return, no coordinator uses the previous state. Idempotent. */
     void publishRelease(String name);
+
+    /**
+     * Changes the replication factor of a release and its value-added catalogs. Replicas are added or deleted afterwards.
+     *
+     * @param archiveCheck fails unless the archive of a release is intact; one replica needs that
+     * @throws SkyshardException CONFLICT if too few replicas are verified, or if an archive is needed
+     */
+    void setReplication(String name, int replicationFactor, Consumer<ReleaseRecord> archiveCheck);
 
     /** Sets {@link ReleaseStatus#readers}, and returns once every coordinator with a valid lease applies them. */
     void setReaders(String name, List<String> groups);

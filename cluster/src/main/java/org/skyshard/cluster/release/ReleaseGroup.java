@@ -71,8 +71,7 @@ final class ReleaseGroup {
                     return List.of();
                 }
                 updated = new CatalogSnapshot(
-                        updated.putRelease(changed.get(member).toBuilder()
-                                        .setState(found.getState())
+                        updated.putRelease(CatalogSnapshot.copyPlacements(changed.get(member), found.toBuilder())
                                         .build())
                                 .build(),
                         latest.version());

@@ -134,7 +134,7 @@ final class ReleaseStager {
             ReleaseManifest manifest,
             Placement placement,
             Supplier<List<NodeInfo>> usableWorkers,
-            Instant lastInputChangeTime) {
+            ReleaseRecord properties) {
         if (placement.getUnitCount() != manifest.getUnitCount()) {
             throw new IllegalArgumentException("placement has " + placement.getUnitCount()
                     + " units, but the manifest has " + manifest.getUnitCount());
@@ -148,7 +148,7 @@ final class ReleaseStager {
         if (manifest.getParentHash().isEmpty() && !base.getSharesUnits()) {
             checkPlacement(store.readCatalog(), placement, usableWorkers.get());
         }
-        ReleaseRecord release = ReleaseRecord.newBuilder()
+        ReleaseRecord release = properties.toBuilder()
                 .setName(manifest.getName())
                 .setState(ReleaseState.STAGED.name())
                 .setDirectory(manifest.getDirectory())
@@ -169,7 +169,7 @@ final class ReleaseStager {
                         .mapToLong(StoredFile::size)
                         .sum())
                 .setStagedAtMillis(Instant.now().toEpochMilli())
-                .setLastInputChangeMillis(lastInputChangeTime.toEpochMilli())
+                .setOriginHash(manifest.getEntry().getOriginHash())
                 .setLoaderVersion(ReleaseCatalog.LOADER_VERSION)
                 .build();
         // A load writes replicated tables on the first unit's workers; the others look for them on the manifest's
@@ -253,13 +253,14 @@ final class ReleaseStager {
                     ? null
                     : getBase(snapshot, release.getName(), release.getBaseHash());
             if (base != null) {
-                staged.addAllReaders(base.getReadersList());
+                staged.addAllReaders(release.hasArchive() ? List.of() : base.getReadersList());
                 // This time orders the versions, whatever the coordinators' clocks show.
                 ReleaseRecord newest = snapshot.listVersions(CatalogSnapshot.getLineage(base)).stream()
                         .reduce(base, (_, later) -> later);
                 staged.setStagedAtMillis(Math.max(release.getStagedAtMillis(), newest.getStagedAtMillis() + 1));
             }
             if (base != null && manifest.getBase().getSharesUnits()) {
+                checkReplicationFactor(release, base);
                 int[] baseUnits = BaseUnits.mapUnits(catalogFiles.loadManifest(base), manifest);
                 ReplicaMoves baseMoves = catalogFiles.loadMoves(base);
                 ReplicaMoves moves = new ReplicaMoves(
@@ -276,6 +277,8 @@ final class ReleaseStager {
                 }
             } else {
                 snapshot.findByHash(manifest.getParentHash())
+                        .ifPresent(parent -> checkReplicationFactor(release, parent));
+                snapshot.findByHash(manifest.getParentHash())
                         .ifPresentOrElse(
                                 parent -> dependentReplicas.followMoves(catalogFiles.loadMoves(parent), _ -> true),
                                 () -> checkPlacement(snapshot, placement, usableWorkers.get()));
@@ -286,6 +289,15 @@ final class ReleaseStager {
                             CatalogStore.getLoadPath(release.getDirectory()), MetadataOperation.ANY_VERSION),
                     new MetadataOperation.Create(CatalogStore.getPinsPath(manifest.getHash()), new byte[0]));
         });
+    }
+
+    /** The load's next attempt uses the new factor, unless that is one replica, which needs the operator's consent. */
+    private static void checkReplicationFactor(ReleaseRecord release, ReleaseRecord placementOwner) {
+        if (release.getReplicationFactor() != placementOwner.getReplicationFactor()) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE,
+                    "the replication factor of release " + placementOwner.getName() + " has changed during the load");
+        }
     }
 
     /** A known worker that is not among {@code usableWorkers} counts as down, so its failure domain is still one of several. */

@@ -14,6 +14,7 @@ import java.util.Set;
  * @param ownBytes the part of {@code totalBytes} that the load of this release wrote
  * @param parentHash the manifest hash of the release to which its value-added tables belong, or empty
  * @param readers the groups that may read it, beside operators; empty for everyone
+ * @param archive the URL of its verified archive, or empty
  */
 public record ReleaseStatus(
         String name,
@@ -30,7 +31,8 @@ public record ReleaseStatus(
         String lineage,
         long ownBytes,
         String parentHash,
-        List<String> readers) {
+        List<String> readers,
+        String archive) {
     /** Returns those of {@code releases} that a member of {@code groups} may read. A value-added catalog also needs its parent's permission. */
     public static List<ReleaseStatus> selectReadable(List<ReleaseStatus> releases, Set<String> groups) {
         List<String> deniedHashes = releases.stream()

@@ -30,7 +30,8 @@ final class ReplicaMonitor {
     record PollResult(Map<NodeInfo, ReplicaStatus> statuses, Map<String, ReplicaIndex> indexesByHash) {
         ReplicaIndex getIndex(ReleaseRecord release) {
             return indexesByHash.computeIfAbsent(
-                    release.getManifestHash(), _ -> new ReplicaIndex(release.getUnitCount(), selectReplicas(release)));
+                    release.getManifestHash() + release.getArchive().getUrl(),
+                    _ -> new ReplicaIndex(release.getUnitCount(), selectReplicas(release), release.hasArchive()));
         }
 
         /**
@@ -52,7 +53,7 @@ final class ReplicaMonitor {
                                                     || !index.isRestorable(unit)))
                             .toList())
                     .build());
-            return new ReplicaIndex(release.getUnitCount(), replicasByWorker);
+            return new ReplicaIndex(release.getUnitCount(), replicasByWorker, release.hasArchive());
         }
 
         /** Returns the replicas of the release by worker ID, without the workers that have not loaded it. */

@@ -100,6 +100,7 @@ final class CopyScheduler implements AutoCloseable {
                     boolean hasSource = !copy.sourceIds().isEmpty()
                             || replica.getUnit() == LocalReplica.REPLICATED_TABLES
                             || inventory.mayHaveUnlistedSources()
+                            || inventory.hasArchive()
                             || services.files().hasReadOnlyDisk();
                     if (replica.hasFile(ReplicaFile.State.SUSPECT)
                             || (replica.isAssigned() && hasSource)

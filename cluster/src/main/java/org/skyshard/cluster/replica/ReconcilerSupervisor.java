@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.proto.ArchiveTransfer;
 import org.skyshard.cluster.proto.EmptyMessage;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.cluster.proto.ReleaseRecord;
@@ -132,6 +133,11 @@ public final class ReconcilerSupervisor implements WorkerReleases, AutoCloseable
             @Override
             public void reportDamagedFile(FileReferenceMessage file, StreamObserver<EmptyMessage> observer) {
                 reconciler.getService().reportDamagedFile(file, observer);
+            }
+
+            @Override
+            public void transferArchivedFile(ArchiveTransfer transfer, StreamObserver<VerifyFileResponse> observer) {
+                reconciler.getService().transferArchivedFile(transfer, observer);
             }
         };
     }

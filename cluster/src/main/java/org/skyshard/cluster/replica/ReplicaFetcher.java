@@ -14,6 +14,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import org.skyshard.cluster.archive.ArchivedFiles;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.release.ReleaseServices;
@@ -22,7 +23,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.IoClass;
 
-/** Restores the missing and damaged files of a replica from peers, at the rate that both disks' schedulers allow. Thread-safe. */
+/** Restores the missing and damaged files of a replica from peers or else from the archive, at the rate that both disks' schedulers allow. Thread-safe. */
 final class ReplicaFetcher {
     private static final Duration CANCELLATION_CHECK_INTERVAL = Duration.ofMillis(100);
 
@@ -66,7 +67,8 @@ final class ReplicaFetcher {
                     fetchFile(
                             file.getInfo(),
                             preferredIds,
-                            inventory.iterateSources(replica.getUnit()),
+                            inventory,
+                            replica.getUnit(),
                             byteCount ->
                                     throttleBlock(replica, () -> isNeeded.test(file), byteCount, progressListener));
                     invalidationListener.accept(file.getInfo().name());
@@ -89,7 +91,7 @@ final class ReplicaFetcher {
     }
 
     private void fetchFile(
-            FileInfo file, List<String> preferredIds, Iterator<NodeInfo> otherSources, IntConsumer throttle) {
+            FileInfo file, List<String> preferredIds, ReplicaInventory inventory, int unit, IntConsumer throttle) {
         if (services.files().isReadOnly()) {
             throw new SkyshardException(ErrorCode.RESOURCE_EXHAUSTED, "no disk is writable for " + file.name());
         }
@@ -101,15 +103,15 @@ final class ReplicaFetcher {
         }
         List<NodeInfo> candidates = Lists.newArrayList(services.iteratePeers(preferredIds.stream()));
         Collections.shuffle(candidates);
-        Iterator<NodeInfo> fallbacks = Iterators.filter(otherSources, source -> !preferredIds.contains(source.id()));
+        Iterator<NodeInfo> fallbacks =
+                Iterators.filter(inventory.iterateSources(unit), source -> !preferredIds.contains(source.id()));
         String lastFailure = "";
         while (!candidates.isEmpty() || fallbacks.hasNext()) {
             NodeInfo source = acquireSource(candidates.isEmpty() ? List.of(fallbacks.next()) : candidates);
             candidates.remove(source);
             try {
                 services.fetcher().copyFromSource(file, source, IoClass.REPAIR, throttle);
-                services.counters().getCounter("repaired_files").increment();
-                services.counters().getCounter("repaired_bytes").add(file.sizeBytes());
+                countRepair(file);
                 return;
             } catch (SkyshardException failure) {
                 if (!failure.getCode().isRetryable() || failure.getCode() == ErrorCode.RESOURCE_EXHAUSTED) {
@@ -123,8 +125,23 @@ final class ReplicaFetcher {
                 releaseSource(source);
             }
         }
-        throw new SkyshardException(
-                ErrorCode.UNAVAILABLE, "no live node has an intact replica of " + file.name() + lastFailure);
+        String problem = "no live node has an intact replica of " + file.name() + lastFailure;
+        ArchivedFiles archive =
+                inventory.findArchive().orElseThrow(() -> new SkyshardException(ErrorCode.UNAVAILABLE, problem));
+        try {
+            archive.downloadFile(file, IoClass.REPAIR, throttle);
+        } catch (SkyshardException failure) {
+            if (failure.getCode() == ErrorCode.CORRUPT_DATA) {
+                inventory.recordArchiveDamage(unit);
+            }
+            throw new SkyshardException(failure.getCode(), problem + ", and " + failure.getMessage(), failure);
+        }
+        countRepair(file);
+    }
+
+    private void countRepair(FileInfo file) {
+        services.counters().getCounter("repaired_files").increment();
+        services.counters().getCounter("repaired_bytes").add(file.sizeBytes());
     }
 
     private synchronized NodeInfo acquireSource(List<NodeInfo> candidates) {

@@ -1,8 +1,11 @@
 package org.skyshard.cluster.replica;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -10,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
@@ -17,6 +21,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.skyshard.cluster.archive.ArchivedFiles;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.placement.ReplicaMoves;
@@ -45,6 +50,10 @@ final class ReplicaInventory {
     private final ReplicaFiles sharedFiles;
     private final Map<Integer, LocalReplica> replicasByUnit = new ConcurrentSkipListMap<>();
     private final Map<String, ReplicaFile> filesByName = new ConcurrentHashMap<>();
+    /** The units that the archive could not restore. They expire, since the archive may be repaired. */
+    private final Cache<Integer, Boolean> unarchivedUnits =
+            Caffeine.newBuilder().expireAfterWrite(Duration.ofMinutes(1)).build();
+
     private volatile ReleaseRecord release;
     private volatile ReplicaMoves moves;
     private volatile boolean lacksCatalogFiles;
@@ -65,8 +74,8 @@ final class ReplicaInventory {
         if (!CatalogSnapshot.haveSamePlacements(release, latest)) {
             moves = catalogFiles.loadMoves(latest);
             assignUnits();
-            release = latest;
         }
+        release = latest;
     }
 
     String getManifestHash() {
@@ -85,6 +94,28 @@ final class ReplicaInventory {
     /** Staging may have copied a derived release's files to any worker, in place of one that was down. */
     boolean mayHaveUnlistedSources() {
         return !release.getBaseHash().isEmpty();
+    }
+
+    boolean hasPlacementsOf(ReleaseRecord other) {
+        return CatalogSnapshot.haveSamePlacements(release, other);
+    }
+
+    Optional<ArchivedFiles> findArchive() {
+        ReleaseRecord latest = release;
+        return latest.hasArchive()
+                ? Optional.of(new ArchivedFiles(services, latest.getArchive().getUrl()))
+                : Optional.empty();
+    }
+
+    boolean hasArchive() {
+        return release.hasArchive();
+    }
+
+    /** Keeps the coordinators from waiting for the repair of a unit that has a missing or damaged file in the archive. */
+    void recordArchiveDamage(int unit) {
+        if (unit != LocalReplica.REPLICATED_TABLES) {
+            unarchivedUnits.put(unit, true);
+        }
     }
 
     ReplicaMoves getMoves() {
@@ -127,7 +158,9 @@ final class ReplicaInventory {
                 verified.addPartialReplicas(replica.describePartialReplica());
             }
         }
-        return verified.build();
+        return verified.addAllUnarchivedUnits(
+                        new TreeSet<>(unarchivedUnits.asMap().keySet()))
+                .build();
     }
 
     /** Returns the other workers that either placement assigns the unit to. */

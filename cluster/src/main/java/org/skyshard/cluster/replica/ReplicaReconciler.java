@@ -117,6 +117,7 @@ final class ReplicaReconciler implements AutoCloseable {
         deleter = new SurplusReplicaDeleter(
                 services,
                 inventoriesByHash.values(),
+                this::isLineageLoaded,
                 copies,
                 hasFailedDisk,
                 () -> collector.findFilesOfUnknownManifests(
@@ -205,6 +206,15 @@ final class ReplicaReconciler implements AutoCloseable {
         return inventoriesByHash.values().stream()
                 .flatMap(inventory -> inventory.getReplicas().stream())
                 .anyMatch(replica -> !replica.isAssigned() && replica.hasFile(ReplicaFile.State.SUSPECT));
+    }
+
+    /** Versions may have different replication factors, so the files that one needs here are known only from its own inventory. */
+    private boolean isLineageLoaded(String lineage) {
+        return snapshot.listCompleteReleases().stream()
+                .filter(release -> CatalogSnapshot.getLineage(release).equals(lineage))
+                .allMatch(release -> findInventory(release.getManifestHash())
+                        .filter(inventory -> inventory.hasPlacementsOf(release))
+                        .isPresent());
     }
 
     Optional<ReplicaInventory> findInventory(String manifestHash) {

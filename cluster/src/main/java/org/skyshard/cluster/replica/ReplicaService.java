@@ -18,8 +18,10 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.skyshard.cluster.archive.ArchivedFiles;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.proto.ArchiveTransfer;
 import org.skyshard.cluster.proto.EmptyMessage;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.cluster.proto.ReleaseRecord;
@@ -163,6 +165,16 @@ final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
         RpcErrors.sendResponse(observer, EmptyMessage::getDefaultInstance);
     }
 
+    @Override
+    public void transferArchivedFile(ArchiveTransfer transfer, StreamObserver<VerifyFileResponse> observer) {
+        RpcErrors.sendResponse(
+                observer,
+                () -> VerifyFileResponse.newBuilder()
+                        .setIntact(new ArchiveTransferHandler(services, stagedFiles, reconciler::recordDamage)
+                                .runTransfer(transfer))
+                        .build());
+    }
+
     /** A repeated staging reads no file again. */
     private boolean isIntactAndDurable(ReleaseRecord release, FileInfo file) {
         BooleanSupplier verification = () -> {
@@ -188,7 +200,7 @@ final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
         String problem = services.localNode().id() + ": " + file.name()
                 + (services.files().containsFile(file.name()) ? " was damaged" : " was missing");
         try {
-            services.fetcher().fetchFile(file, sources.get(), IoClass.REPAIR, _ -> {});
+            fetchFile(release, file, sources.get());
             reconciler.recordRepair(file.name());
             if (CatalogSnapshot.getState(release) == ReleaseState.LOADING) {
                 var _ = stagedFiles.addIfVerified(release.getDirectory(), file, () -> true);
@@ -202,6 +214,17 @@ final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
                     .setHasDamagedFiles(true)
                     .addUnrepaired(problem + " and cannot be repaired: " + failure.getMessage())
                     .build();
+        }
+    }
+
+    private void fetchFile(ReleaseRecord release, FileInfo file, Iterator<NodeInfo> sources) {
+        try {
+            services.fetcher().fetchFile(file, sources, IoClass.REPAIR, _ -> {});
+        } catch (SkyshardException failure) {
+            if (failure.getCode() != ErrorCode.UNAVAILABLE || !release.hasArchive()) {
+                throw failure;
+            }
+            new ArchivedFiles(services, release.getArchive().getUrl()).downloadFile(file, IoClass.REPAIR, _ -> {});
         }
     }
 }

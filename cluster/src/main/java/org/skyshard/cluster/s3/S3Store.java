@@ -5,14 +5,20 @@ import com.google.common.base.Strings;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import com.google.common.io.ByteStreams;
+import com.google.common.io.Closer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.setting.Settings;
@@ -20,7 +26,10 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
@@ -36,6 +45,18 @@ public final class S3Store implements RangeReader {
     public interface BodyConsumer {
         void acceptBody(InputStream body) throws IOException;
     }
+
+    public interface ObjectVisitor {
+        void visitObject(String location, long sizeBytes, Instant modificationTime);
+    }
+
+    /** Opens the bytes of an upload from an offset on. */
+    public interface BodyOpener {
+        InputStream openBody(long offset) throws IOException;
+    }
+
+    private static final long MINIMUM_PART_BYTES = 64 << 20;
+    private static final int MAXIMUM_PART_COUNT = 10_000;
 
     private static volatile S3Store instance = new S3Store(Settings.EMPTY);
 
@@ -64,7 +85,7 @@ public final class S3Store implements RangeReader {
     }
 
     /** Returns the present version of an object. */
-    S3Object describeObject(String location) throws IOException {
+    public S3Object describeObject(String location) throws IOException {
         HeadObjectResponse response = sendRequest(
                 location,
                 () -> client.get()
@@ -101,6 +122,101 @@ public final class S3Store implements RangeReader {
             }
             return new S3Listing(directory, isRecursive, objects);
         });
+    }
+
+    /** Passes each object under {@code directory} to {@code visitor}, without keeping the listing in memory. */
+    public void visitObjects(String directory, ObjectVisitor visitor) throws IOException {
+        var _ = sendRequest(directory, () -> {
+            client.get()
+                    .listObjectsV2Paginator(createListRequest(directory).build())
+                    .contents()
+                    .forEach(entry -> visitor.visitObject(
+                            getBucket(directory) + "/" + entry.key(), entry.size(), entry.lastModified()));
+            return directory;
+        });
+    }
+
+    /** Creates or replaces an object atomically. A large one is sent in parts, each of which is retried by itself. */
+    public void putObject(String location, long sizeBytes, BodyOpener opener) throws IOException {
+        String bucket = getBucket(location);
+        String key = getKey(location);
+        long partBytes = Math.max(MINIMUM_PART_BYTES, Math.ceilDiv(sizeBytes, MAXIMUM_PART_COUNT));
+        if (sizeBytes <= partBytes) {
+            var _ = sendBody(
+                    location,
+                    opener,
+                    0,
+                    sizeBytes,
+                    body -> client.get()
+                            .putObject(request -> request.bucket(bucket).key(key), body));
+            return;
+        }
+        String uploadId = sendRequest(
+                        location,
+                        () -> client.get()
+                                .createMultipartUpload(
+                                        request -> request.bucket(bucket).key(key)))
+                .uploadId();
+        try {
+            List<CompletedPart> parts = new ArrayList<>();
+            for (long offset = 0; offset < sizeBytes; offset += partBytes) {
+                int number = parts.size() + 1;
+                String entityTag = sendBody(
+                                location,
+                                opener,
+                                offset,
+                                Math.min(partBytes, sizeBytes - offset),
+                                body -> client.get()
+                                        .uploadPart(
+                                                request -> request.bucket(bucket)
+                                                        .key(key)
+                                                        .uploadId(uploadId)
+                                                        .partNumber(number),
+                                                body))
+                        .eTag();
+                parts.add(CompletedPart.builder()
+                        .partNumber(number)
+                        .eTag(entityTag)
+                        .build());
+            }
+            var _ = sendRequest(
+                    location,
+                    () -> client.get()
+                            .completeMultipartUpload(request -> request.bucket(bucket)
+                                    .key(key)
+                                    .uploadId(uploadId)
+                                    .multipartUpload(upload -> upload.parts(parts))));
+        } catch (IOException | SkyshardException failure) {
+            try {
+                var _ = sendRequest(
+                        location,
+                        () -> client.get()
+                                .abortMultipartUpload(request ->
+                                        request.bucket(bucket).key(key).uploadId(uploadId)));
+            } catch (IOException | SkyshardException abortFailure) {
+                failure.addSuppressed(abortFailure);
+            }
+            throw failure;
+        }
+    }
+
+    /** The SDK opens a stream for each attempt, and does not close all of them. */
+    private static <T> T sendBody(
+            String location, BodyOpener opener, long offset, long byteCount, Function<RequestBody, T> request)
+            throws IOException {
+        try (Closer streams = Closer.create()) {
+            ContentStreamProvider provider = () -> {
+                try {
+                    return ByteStreams.limit(streams.register(opener.openBody(offset)), byteCount);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            };
+            return sendRequest(
+                    location,
+                    () -> request.apply(
+                            RequestBody.fromContentProvider(provider, byteCount, "application/octet-stream")));
+        }
     }
 
     @Override

@@ -34,6 +34,12 @@ public final class NodeSettings {
             COORDINATOR,
             "none",
             "Scans that one user runs at once on one coordinator.");
+    public static final Setting<Duration> ARCHIVE_CHECK_INTERVAL = defineSetting(
+            "archive.check_interval",
+            ofDurations("1ms"),
+            COORDINATOR,
+            "1h",
+            "The pause between the listings of the archives that update `archives_damaged`.");
     public static final Setting<String> DISK_EXTRA_DIRECTORIES = defineSetting(
             "disk.extra_directories",
             TEXT,

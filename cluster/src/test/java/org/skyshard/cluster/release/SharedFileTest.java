@@ -360,7 +360,7 @@ class SharedFileTest {
                 TestReleases.writeDerivedRelease(cluster, "v1", base, getPlacement(base), _ -> false),
                 getPlacement(base),
                 catalog::getPlacementWorkers,
-                Instant.ofEpochMilli(7));
+                ReleaseRecord.newBuilder().setLastInputChangeMillis(7).build());
         new CatalogStore(cluster.getNode("coordinator-0").getMetadataStore())
                 .updateCatalog(snapshot ->
                         List.of(snapshot.createUpdate(snapshot.putRelease(snapshot.getByName("v1").toBuilder()

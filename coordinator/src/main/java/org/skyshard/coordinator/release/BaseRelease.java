@@ -195,12 +195,22 @@ final class BaseRelease {
 
     /** Returns {@code options} with the base's replication factor and chunk size as the defaults. */
     LoadOptions resolveOptions(LoadOptions options) {
-        int replicationFactor = Objects.requireNonNullElse(options.replication(), manifest.getReplicationFactor());
-        if (sharesUnits() && (replicationFactor != manifest.getReplicationFactor() || options.gridOrder() != null)) {
+        int baseFactor =
+                isDeleted() ? manifest.getReplicationFactor() : getPlacement().getReplicationFactor();
+        // Shared units follow the base's present factor. The default is still that of its load, so that a repeated
+        // command has the same options.
+        int replicationFactor = Objects.requireNonNullElse(
+                options.replication(),
+                sharesUnits()
+                        ? manifest.getReplicationFactor()
+                        : Math.max(baseFactor, manifest.getReplicationFactor()));
+        if (sharesUnits()
+                && ((replicationFactor != manifest.getReplicationFactor() && replicationFactor != baseFactor)
+                        || options.gridOrder() != null)) {
             throw derivation
                     .base()
                     .createError("the release shares the chunks of its base " + manifest.getName()
-                            + ", whose replication factor is " + manifest.getReplicationFactor()
+                            + ", whose replication factor is " + baseFactor
                             + "; omit the options for the replication factor and the grid order");
         }
         long baseChunkSize = manifest.getEntry().getChunkSizeOption();

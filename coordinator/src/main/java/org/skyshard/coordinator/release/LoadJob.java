@@ -41,7 +41,6 @@ import org.skyshard.ingest.proto.LoadSettings;
 import org.skyshard.ingest.proto.Peer;
 import org.skyshard.ingest.proto.Retention;
 import org.skyshard.ingest.shuffle.Peers;
-import org.skyshard.storage.release.ReleaseManifest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,7 +77,7 @@ final class LoadJob {
     private final PlannedShutdowns shutdowns;
     private final ReleaseCatalog catalog;
     private final LoadDirectoryGuard directoryGuard;
-    private final LoadSource source;
+    private final ReleaseSource source;
     private final String name;
     private final String fingerprint;
     private final LoadProgress progress;
@@ -106,7 +105,7 @@ final class LoadJob {
             PlannedShutdowns shutdowns,
             ReleaseCatalog catalog,
             LoadDirectoryGuard directoryGuard,
-            LoadSource source) {
+            ReleaseSource source) {
         this.configuration = configuration;
         this.membership = membership;
         this.channels = channels;
@@ -156,14 +155,11 @@ final class LoadJob {
             progress.reportSuccess();
             return null;
         }
-        String directory = getDirectoryPrefix() + UUID.randomUUID().toString().substring(0, 8);
-        BaseRelease base = source.getBase();
+        String directory =
+                getDirectoryPrefix() + UUID.randomUUID().toString().substring(0, 8) + source.getDirectorySuffix();
         LoadRecord record = catalog.beginLoad(
                 name,
-                new LoadRecord(
-                        directory,
-                        directoryGuard.createRecordData(createSettings()),
-                        base == null ? "" : base.getHash()));
+                new LoadRecord(directory, directoryGuard.createRecordData(createSettings()), source.getBaseHash()));
         adoptReservation(record);
         return record;
     }
@@ -326,7 +322,7 @@ final class LoadJob {
 
     /** Returns whether the load shares the units of its base, and needs no other workers than {@code workers}. */
     private boolean canExtendBase(List<NodeInfo> workers) {
-        Placement placement = source.getParent() == null ? source.findInheritedPlacement() : null;
+        Placement placement = source.hasParent() ? null : source.findInheritedPlacement();
         Set<String> drainingIds = catalog.getDrainingWorkerIds();
         return placement != null
                 && LoadPlacement.isSufficient(
@@ -373,30 +369,18 @@ final class LoadJob {
     }
 
     private void runAttempt(String directory, LoadSettings settings, PhaseRunner runner) {
-        ReleaseWriter writer =
-                new ReleaseWriter(source, directory, settings, runner, source.prepareRows(runner, settings));
-        ReleaseManifest manifest = writer.writeRelease();
-        String changedName = source.refreshInputs();
-        if (changedName != null) {
-            // This code makes the next attempt compare the checksums of the files that this one has written.
-            throw new SkyshardException(
-                    ErrorCode.CORRUPT_DATA,
-                    "the contents or attributes of " + changedName + " changed during the load");
-        }
+        ReleaseSource.WrittenRelease written = source.writeRelease(directory, settings, runner);
         if (!hasStartedStaging && !findSafeDirectory().orElse(directory).equals(directory)) {
             throw new SkyshardException(
                     ErrorCode.UNAVAILABLE, "newer metadata may have staged release " + name + " in " + directory);
         }
-        progress.reportTotals(writer.getTotals());
+        progress.reportTotals(written.totals());
         progress.startPhase("staging", 0);
         hasStartedStaging = true;
 
         long startNanos = System.nanoTime();
         catalog.stageRelease(
-                manifest,
-                writer.getPlacement(manifest),
-                () -> listUsableWorkers(runner),
-                source.getLastInputChangeTime());
+                written.manifest(), written.placement(), () -> listUsableWorkers(runner), written.properties());
         LOG.info(
                 "{}: staging took {} ms",
                 directory,

@@ -1,19 +1,22 @@
 package org.skyshard.coordinator.release;
 
-import com.google.common.hash.Hasher;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.proto.ReleaseRecord;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.ingest.partition.ByteDistribution;
 import org.skyshard.ingest.partition.ChunkMap;
 import org.skyshard.ingest.proto.InputSplit;
 import org.skyshard.ingest.proto.LoadSettings;
 import org.skyshard.ingest.proto.PhaseContext;
+import org.skyshard.storage.release.ReleaseManifest;
 
 /** Where a release's rows come from. */
-sealed interface LoadSource permits FileSource, GeneratorSource {
+sealed interface LoadSource extends ReleaseSource permits FileSource, GeneratorSource {
     /**
      * Everything that writing the release needs.
      *
@@ -34,10 +37,6 @@ sealed interface LoadSource permits FileSource, GeneratorSource {
             FileDigests inputDigests,
             @Nullable BaseExtension extension) {}
 
-    String getRelease();
-
-    LoadOptions getOptions();
-
     default boolean isExternal() {
         return false;
     }
@@ -52,7 +51,18 @@ sealed interface LoadSource permits FileSource, GeneratorSource {
         return null;
     }
 
-    /** Returns the present placement of the parent or base, if the release is stored wherever that is. */
+    @Override
+    default String getBaseHash() {
+        BaseRelease base = getBase();
+        return base == null ? "" : base.getHash();
+    }
+
+    @Override
+    default boolean hasParent() {
+        return getParent() != null;
+    }
+
+    @Override
     default @Nullable Placement findInheritedPlacement() {
         ParentRelease parent = getParent();
         BaseRelease base = getBase();
@@ -62,14 +72,6 @@ sealed interface LoadSource permits FileSource, GeneratorSource {
     /** Returns {@code TableEntry.definition} by table name. */
     default Map<String, String> getDefinitions() {
         return Map.of();
-    }
-
-    /** Adds bytes that differ whenever the rows may differ. Stored loads resume only while these bytes stay the same. */
-    void hashInputs(Hasher hasher);
-
-    /** Returns the name of an input file whose status has changed after {@code time}, or null. */
-    default @Nullable String findInputChangedAfter(Instant time) {
-        return null;
     }
 
     /** Returns the earliest time for which {@link #findInputChangedAfter} returns null. */
@@ -87,6 +89,42 @@ sealed interface LoadSource permits FileSource, GeneratorSource {
 
     /** Runs the phases before WRITE_CHUNKS. Equal settings give an equal chunk map. */
     WritePlan prepareRows(PhaseRunner runner, LoadSettings settings);
+
+    @Override
+    default WrittenRelease writeRelease(String directory, LoadSettings settings, PhaseRunner runner) {
+        checkInheritedReplication();
+        ReleaseWriter writer = new ReleaseWriter(this, directory, settings, runner, prepareRows(runner, settings));
+        ReleaseManifest manifest = writer.writeRelease();
+        String changedName = refreshInputs();
+        if (changedName != null) {
+            // This code makes the next attempt compare the checksums of the files that this one has written.
+            throw new SkyshardException(
+                    ErrorCode.CORRUPT_DATA,
+                    "the contents or attributes of " + changedName + " changed during the load");
+        }
+        return new WrittenRelease(
+                manifest,
+                writer.getPlacement(manifest),
+                writer.getTotals(),
+                ReleaseRecord.newBuilder()
+                        .setLastInputChangeMillis(getLastInputChangeTime().toEpochMilli())
+                        .build());
+    }
+
+    /** The new files have no archive, so they get a single replica only if the load asks for that. */
+    private void checkInheritedReplication() {
+        Placement inherited = findInheritedPlacement();
+        ParentRelease parent = getParent();
+        boolean isRequested = getOptions().getReplicationFactor() == 1
+                || (parent != null && parent.getManifest().getReplicationFactor() == 1);
+        if (inherited != null && inherited.getReplicationFactor() == 1 && !isRequested) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT,
+                    "release " + getRelease()
+                            + " would have one replica and no archive, because it is stored with the chunks of a release that has one replica;"
+                            + " raise that release's replication first, or load with --replication 1");
+        }
+    }
 
     /** Returns the number of ID index shards for a table, so that a large table's are spread out. Each is small up to 50 billion rows; beyond that, shards grow instead of the placement. */
     static int getIndexShardCount(long rowCount, LoadSettings settings) {

@@ -20,6 +20,7 @@ import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.archive.ArchiveServices;
 import org.skyshard.coordinator.protocol.StoredLoad;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +47,7 @@ final class LoadSupervisor implements AutoCloseable {
     private final LoadDirectoryGuard directoryGuard;
     private final String owner;
     private final StoredLoads store;
+    private final ArchiveServices archiveServices;
     private final PlannedShutdowns shutdowns;
     private final ExecutorService executor = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("load-", 0).daemon().factory());
@@ -78,13 +80,14 @@ final class LoadSupervisor implements AutoCloseable {
         this.directoryGuard = directoryGuard;
         owner = localNode.getProcessName();
         store = new StoredLoads(metadataStore);
+        archiveServices = new ArchiveServices(metadataStore, membership, channels, catalog);
         shutdowns = new PlannedShutdowns(metadataStore);
         reconciliation.start();
     }
 
     /** Returns once the request is durable. {@code request} needs only its source, options and a generator's release. */
     LoadStatus startLoad(StoredLoad request) {
-        LoadSource source = createSource(request);
+        ReleaseSource source = createSource(request);
         String name = source.getRelease();
         LoadJob job = new LoadJob(configuration, membership, channels, shutdowns, catalog, directoryGuard, source);
         synchronized (this) {
@@ -109,7 +112,11 @@ final class LoadSupervisor implements AutoCloseable {
         }
     }
 
-    private LoadSource createSource(StoredLoad load) {
+    private ReleaseSource createSource(StoredLoad load) {
+        if (load.hasRestore()) {
+            return new RestoreSource(
+                    archiveServices, load.getRelease(), load.getRestore(), StoredLoads.decodeOptions(load));
+        }
         return StoredLoads.createSource(load, catalog, InputWatchdog.fromSettings(configuration.settings()));
     }
 

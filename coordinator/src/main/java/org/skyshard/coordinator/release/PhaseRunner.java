@@ -36,6 +36,7 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.archive.ArchiveTransfers;
 import org.skyshard.exchange.ChunkLedger;
 import org.skyshard.ingest.proto.Acknowledgment;
 import org.skyshard.ingest.proto.IngestGrpc;
@@ -47,6 +48,7 @@ import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
 import org.skyshard.ingest.proto.UnitSet;
 import org.skyshard.ingest.shuffle.Peers;
+import org.skyshard.storage.release.StoredFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -134,6 +136,27 @@ final class PhaseRunner {
 
     List<NodeInfo> getWorkers() {
         return workers;
+    }
+
+    /** Runs a phase whose units are transfers of files. Fails if one of them does. */
+    void runTransfers(String description, List<ArchiveTransfers.Task> tasks) {
+        progress.startPhase(description, tasks.size());
+        Map<StoredFile, SkyshardException> failures = ArchiveTransfers.runTasks(
+                tasks.stream()
+                        .map(task -> new ArchiveTransfers.Task(task.file(), task.worker(), () -> {
+                            task.action().run();
+                            progress.finishUnit();
+                        }))
+                        .toList(),
+                cancellationCheck);
+        acceptedUnitCount += tasks.size() - failures.size();
+        if (!failures.isEmpty()) {
+            SkyshardException failure = ArchiveTransfers.combineFailures(failures, "are not restored");
+            // One worker's missing setting must not discard what the others have restored.
+            throw failure.getCode().isRetryable()
+                    ? failure
+                    : new SkyshardException(ErrorCode.UNAVAILABLE, failure.getMessage(), failure);
+        }
     }
 
     long getAcceptedUnitCount() {

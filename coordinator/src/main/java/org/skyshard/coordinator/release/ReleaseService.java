@@ -1,10 +1,12 @@
 package org.skyshard.coordinator.release;
 
+import com.google.common.base.Strings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.file.ReplicatedFiles;
 import org.skyshard.cluster.membership.FormatLevel;
@@ -14,17 +16,26 @@ import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.release.DropCondition;
+import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.release.ReleaseState;
 import org.skyshard.cluster.release.ReleaseStatus;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.archive.ArchiveCatalog;
+import org.skyshard.coordinator.archive.ArchiveServices;
+import org.skyshard.coordinator.archive.ArchiveStatus;
+import org.skyshard.coordinator.archive.ReleaseArchives;
 import org.skyshard.coordinator.protocol.StoredLoad;
+import org.skyshard.coordinator.protocol.StoredRestore;
 import org.skyshard.ingest.manifest.LoadManifest;
 
 /** The operations on releases that a coordinator offers. Thread-safe. */
 public final class ReleaseService implements AutoCloseable {
+    /** {@code replicas} is the number that each chunk has now, and {@code attainableReplicas} the one that the live failure domains allow. */
+    public record Replication(int factor, int replicas, int attainableReplicas) {}
+
     private static final Duration DROP_TIMEOUT = Duration.ofSeconds(30);
     private static final int MAXIMUM_READER_COUNT = 100;
     private static final Pattern GROUP_NAME = Pattern.compile("(?i)(?!PUBLIC$)\\S.{0,255}");
@@ -35,6 +46,7 @@ public final class ReleaseService implements AutoCloseable {
     private final ReleaseCatalog catalog;
     private final LoadDirectoryGuard directoryGuard;
     private final LoadSupervisor loads;
+    private final ReleaseArchives archives;
 
     public ReleaseService(
             NodeConfiguration configuration,
@@ -52,6 +64,55 @@ public final class ReleaseService implements AutoCloseable {
         directoryGuard = new LoadDirectoryGuard(metadataStore, replicatedFiles, catalog);
         loads = new LoadSupervisor(
                 configuration, localNode, counters, membership, channels, metadataStore, catalog, directoryGuard);
+        archives = new ReleaseArchives(
+                new ArchiveServices(metadataStore, membership, channels, catalog),
+                localNode,
+                configuration.settings(),
+                counters);
+    }
+
+    public ReleaseArchives getArchives() {
+        return archives;
+    }
+
+    /** See {@link ReleaseArchives#startArchive}. */
+    public ArchiveStatus startArchive(String name, @Nullable String url) {
+        checkFormatLevel("archive release " + name);
+        return archives.startArchive(name, url);
+    }
+
+    /** Starts or resumes a restore, which continues in the background; see {@link #getLoadStatus}. */
+    public LoadStatus startRestore(RestoreRequest request) {
+        checkFormatLevel("restore a release");
+        String name = Strings.nullToEmpty(request.release());
+        String originHash = Strings.nullToEmpty(request.originHash());
+        if (LoadManifest.findNameProblem(name) != null || !originHash.matches("\\p{XDigit}{64}")) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT, "release and origin_hash must be those of an archived release");
+        }
+        return loads.startLoad(encodeOptions(new LoadOptions(request.replication(), null, null))
+                .setRelease(name)
+                .setRestore(StoredRestore.newBuilder()
+                        .setUrl(new ArchiveCatalog(request.url()).getUrl())
+                        .setOriginHash(originHash))
+                .build());
+    }
+
+    /** Returns once the new placement is stored; see {@link #getReplication}. */
+    public void setReplication(String name, int replicationFactor) {
+        new LoadOptions(replicationFactor, null, null).validate();
+        checkFormatLevel("change the replication of release " + name);
+        catalog.setReplication(name, replicationFactor, archives::checkArchive);
+    }
+
+    public Replication getReplication(String name) {
+        ReleaseStatus status = getStagedRelease(name);
+        try (PinnedRelease pin = catalog.pinReleaseByHash(status.manifestHash())) {
+            return new Replication(
+                    status.replicationFactor(),
+                    pin.getPlacement().getReplicaCount(),
+                    catalog.createReplicaPolicy().countAttainableDomains(status.replicationFactor()));
+        }
     }
 
     /** Starts or resumes a load, which continues in the background; see {@link #getLoadStatus}. */
@@ -111,11 +172,13 @@ public final class ReleaseService implements AutoCloseable {
         catalog.setReaders(
                 name,
                 isPublic ? List.of() : readers.stream().distinct().sorted().toList());
+        archives.updateReaders(name);
     }
 
-    /** Checksums every replica and repairs the bad ones; returns one line for each problem. */
+    /** Checksums every replica and the archive, and repairs the bad replicas; returns one line for each problem. */
     public List<String> verifyRelease(String name) {
-        return catalog.verifyRelease(name);
+        return Stream.concat(catalog.verifyRelease(name).stream(), archives.verifyArchive(name).stream())
+                .toList();
     }
 
     /** Also cancels a load, or deletes what a failed one has left. Returns false if queries still use the release, which is then deleted after them. */
@@ -141,6 +204,13 @@ public final class ReleaseService implements AutoCloseable {
 
     /** Opens a staged or published release, which is not deleted until the result is closed. */
     public ReleaseContents openRelease(String name) {
+        return new ReleaseContents(
+                membership,
+                replicatedFiles,
+                catalog.pinReleaseByHash(getStagedRelease(name).manifestHash()));
+    }
+
+    private ReleaseStatus getStagedRelease(String name) {
         ReleaseStatus status = listReleases().stream()
                 .filter(release -> release.name().equals(name) && release.state() != ReleaseState.DROPPING)
                 .findFirst()
@@ -148,13 +218,14 @@ public final class ReleaseService implements AutoCloseable {
         if (status.state() == ReleaseState.LOADING) {
             throw new SkyshardException(ErrorCode.CONFLICT, "release " + name + " is not completely loaded");
         }
-        return new ReleaseContents(membership, replicatedFiles, catalog.pinReleaseByHash(status.manifestHash()));
+        return status;
     }
 
     /** Interrupts the running loads, which stay resumable. */
     @Override
     public void close() {
         loads.close();
+        archives.close();
     }
 
     private void checkFormatLevel(String operation) {

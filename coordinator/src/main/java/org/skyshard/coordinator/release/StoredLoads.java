@@ -41,12 +41,16 @@ final class StoredLoads {
         return load;
     }
 
-    /** Reads the manifest of a load of files. */
-    static LoadSource createSource(StoredLoad load, ReleaseCatalog catalog, InputWatchdog watchdog) {
-        LoadOptions options = new LoadOptions(
+    static LoadOptions decodeOptions(StoredLoad load) {
+        return new LoadOptions(
                 load.hasReplication() ? load.getReplication() : null,
                 load.hasChunkSize() ? load.getChunkSize() : null,
                 load.hasGridOrder() ? load.getGridOrder() : null);
+    }
+
+    /** Reads the manifest of a load of files. */
+    static LoadSource createSource(StoredLoad load, ReleaseCatalog catalog, InputWatchdog watchdog) {
+        LoadOptions options = decodeOptions(load);
         if (load.hasGenerator()) {
             return new GeneratorSource(load.getRelease(), load.getGenerator(), options);
         }

@@ -39,7 +39,7 @@ public final class ReleaseManifest {
     static final int EXTERNAL_FORMAT_VERSION = 2;
 
     /** For releases and catalogs with a base, secondary indexes, sentinel IDs or a partitioned table without a position. */
-    static final int LATEST_FORMAT_VERSION = 3;
+    public static final int LATEST_FORMAT_VERSION = 3;
 
     private static final int MAXIMUM_CACHED_COMBINATION_COUNT = 16;
 
@@ -158,6 +158,11 @@ public final class ReleaseManifest {
     /** Returns the SHA-256 of {@link #toBytes}, in hexadecimal. */
     public String getHash() {
         return schema.manifestHash();
+    }
+
+    /** Returns the {@link #getHash hash} that the release had after its load. A restore keeps it. */
+    public String getOriginHash() {
+        return entry.getOriginHash().isEmpty() ? getHash() : entry.getOriginHash();
     }
 
     /** Returns the relative directory, without a trailing slash, of the files that the load of this release wrote. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.release.DropCondition;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -16,6 +17,7 @@ import org.skyshard.coordinator.release.LoadRequest;
 import org.skyshard.coordinator.release.LoadStatusRouter;
 import org.skyshard.coordinator.release.ReleaseContents;
 import org.skyshard.coordinator.release.ReleaseService;
+import org.skyshard.coordinator.release.RestoreRequest;
 import org.skyshard.tap.http.Access;
 import org.skyshard.tap.http.HttpCall;
 import org.skyshard.tap.http.Router;
@@ -27,6 +29,10 @@ public final class ReleaseRoutes implements Routes {
 
     /** {@code deleted} is false while queries still use the release. */
     public record Deletion(boolean deleted) {}
+
+    /** {@code releases} selects among those of an archive that is listed. */
+    public record ArchiveRequest(
+            @Nullable String url, @Nullable List<String> releases) {}
 
     private interface JsonHandler {
         Object handleCall(HttpCall call) throws IOException;
@@ -69,6 +75,32 @@ public final class ReleaseRoutes implements Routes {
                 "GET",
                 "/admin/releases/{name}/export",
                 call -> readContents(call, ReleaseContents::planExport));
+        addRoute(
+                router,
+                "POST",
+                "/admin/releases/{name}/archive",
+                call -> releases.startArchive(
+                        getName(call), readBody(call, ArchiveRequest.class).url()));
+        addRoute(
+                router,
+                "GET",
+                "/admin/releases/{name}/archive",
+                call -> releases.getArchives().getStatus(getName(call)));
+        addRoute(router, "POST", "/admin/archive-listings", call -> {
+            ArchiveRequest request = readBody(call, ArchiveRequest.class);
+            return releases.getArchives()
+                    .listReleases(request.url(), Objects.requireNonNullElse(request.releases(), List.of()));
+        });
+        addRoute(
+                router,
+                "POST",
+                "/admin/restores",
+                call -> statuses.markLocal(releases.startRestore(readBody(call, RestoreRequest.class))));
+        addRoute(router, "POST", "/admin/releases/{name}/replication", call -> {
+            releases.setReplication(getName(call), readBody(call, Integer.class));
+            return releases.getReplication(getName(call));
+        });
+        addRoute(router, "GET", "/admin/releases/{name}/replication", call -> releases.getReplication(getName(call)));
         addRoute(router, "POST", "/admin/releases/{name}/readers", call -> {
             releases.setReaders(getName(call), Arrays.asList(readBody(call, String[].class)));
             return releases.listReleases();

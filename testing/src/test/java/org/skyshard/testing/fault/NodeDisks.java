@@ -27,7 +27,7 @@ import java.util.regex.Pattern;
 import org.skyshard.cluster.file.LocalFileStore;
 
 /** Reads and damages the data directories of a local cluster. Nodes may create and delete files meanwhile. */
-final class NodeDisks {
+public final class NodeDisks {
     private static final int REPLICA_COUNT = 3;
     private static final Pattern RESULT_FILE = Pattern.compile("files/jobs/([^/]+)/result-(\\d+)/.*");
 
@@ -36,7 +36,7 @@ final class NodeDisks {
 
     private NodeDisks() {}
 
-    static List<Path> listFiles(Path directory) {
+    public static List<Path> listFiles(Path directory) {
         List<Path> files = new ArrayList<>();
         for (File entry : Objects.requireNonNullElse(directory.toFile().listFiles(), new File[0])) {
             files.addAll(entry.isDirectory() ? listFiles(entry.toPath()) : List.of(entry.toPath()));

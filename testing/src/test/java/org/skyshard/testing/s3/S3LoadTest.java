@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -145,7 +146,7 @@ class S3LoadTest {
     @ValueSource(strings = {"large/t.parquet", "large/t.csv"})
     void retriesEveryKindOfFailedResponse(String name) throws IOException {
         AtomicInteger readCount = new AtomicInteger();
-        Fault[] faults = Fault.values();
+        Fault[] faults = EnumSet.range(Fault.NONE, Fault.STALLED_BODY).toArray(Fault[]::new);
         proxy.setFaults(request -> {
             int index = request.isObjectRead() ? readCount.incrementAndGet() : 0;
             return index < faults.length ? faults[index] : Fault.NONE;

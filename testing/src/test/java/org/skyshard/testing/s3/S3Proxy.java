@@ -18,11 +18,12 @@ import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuil
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpHost;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.http.io.entity.EntityUtils;
 import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
 import org.skyshard.cluster.concurrent.Concurrency;
 
-/** Forwards requests without a body to an {@link S3Server}, counts the bytes of objects, and injects faults. */
+/** Forwards requests to an {@link S3Server}, counts the bytes of objects, and injects faults. */
 final class S3Proxy implements AutoCloseable {
     enum Fault {
         NONE,
@@ -31,7 +32,10 @@ final class S3Proxy implements AutoCloseable {
         DISCONNECTION,
         TRUNCATED_BODY,
         /** Half of the body, and then nothing. */
-        STALLED_BODY
+        STALLED_BODY,
+        SLOW_REPLY,
+        /** One bit of the reply's body differs. */
+        DAMAGED_BODY
     }
 
     record Request(String method, String target) {
@@ -93,10 +97,16 @@ final class S3Proxy implements AutoCloseable {
         BasicClassicHttpRequest forwarded = new BasicClassicHttpRequest(request.method(), store, request.target());
         // The signature covers the header Host.
         exchange.getRequestHeaders().forEach((name, values) -> {
-            if (!name.equalsIgnoreCase("Content-Length")) {
+            if (!name.equalsIgnoreCase("Content-Length") && !name.equalsIgnoreCase("Expect")) {
                 forwarded.setHeader(name, values.getFirst());
             }
         });
+        if (request.method().equals("PUT") || request.method().equals("POST")) {
+            forwarded.setEntity(new ByteArrayEntity(exchange.getRequestBody().readAllBytes(), null));
+        }
+        if (fault == Fault.SLOW_REPLY) {
+            Concurrency.sleepFor(Duration.ofMillis(700));
+        }
         byte[] body;
         try (ClassicHttpResponse response = client.executeOpen(store, forwarded, null)) {
             body = response.getEntity() == null ? new byte[0] : EntityUtils.toByteArray(response.getEntity());
@@ -109,7 +119,9 @@ final class S3Proxy implements AutoCloseable {
         }
         objectByteCount.addAndGet(request.isObjectRead() ? body.length : 0);
         if (body.length > 0) {
-            exchange.getResponseBody().write(body, 0, fault == Fault.NONE ? body.length : body.length / 2);
+            body[body.length / 2] ^= (byte) (fault == Fault.DAMAGED_BODY ? 1 : 0);
+            boolean isPartial = fault == Fault.TRUNCATED_BODY || fault == Fault.STALLED_BODY;
+            exchange.getResponseBody().write(body, 0, isPartial ? body.length / 2 : body.length);
             exchange.getResponseBody().flush();
         }
         if (fault == Fault.STALLED_BODY) {
@@ -119,7 +131,7 @@ final class S3Proxy implements AutoCloseable {
 
     private static void sendError(HttpExchange exchange, int status, String code) throws IOException {
         byte[] body = ("<Error><Code>" + code + "</Code></Error>").getBytes(StandardCharsets.UTF_8);
-        boolean hasBody = exchange.getRequestMethod().equals("GET");
+        boolean hasBody = !exchange.getRequestMethod().equals("HEAD");
         exchange.sendResponseHeaders(status, hasBody ? body.length : -1);
         if (hasBody) {
             exchange.getResponseBody().write(body);

@@ -104,6 +104,27 @@ final class S3Server implements AutoCloseable {
         }
     }
 
+    List<String> listKeys(String prefix) {
+        return client.listObjectsV2Paginator(request -> request.bucket(BUCKET).prefix(prefix)).contents().stream()
+                .map(object -> object.key())
+                .toList();
+    }
+
+    byte[] getBytes(String key) {
+        return client.getObjectAsBytes(request -> request.bucket(BUCKET).key(key))
+                .asByteArray();
+    }
+
+    void putBytes(String key, byte[] data) {
+        client.putObject(request -> request.bucket(BUCKET).key(key), RequestBody.fromBytes(data));
+    }
+
+    void flipMiddleBit(String key) {
+        byte[] data = getBytes(key);
+        data[data.length / 2] ^= 1;
+        putBytes(key, data);
+    }
+
     void deleteObject(String key) {
         client.deleteObject(request -> request.bucket(BUCKET).key(key));
     }

@@ -1,0 +1,2 @@
+/** Writes, checks and lists the archives of releases. */
+package org.skyshard.coordinator.archive;
