@@ -62,6 +62,9 @@ def compute_expected(connection: duckdb.DuckDBPyConnection, adql: str) -> None:
 def check_scan(connection: duckdb.DuckDBPyConnection, scan: Record, run_directory: Path) -> str | None:
     if not math.isfinite(float(scan["seconds"])):
         return "the scan failed"
+    if scan.get("uploaded_ids"):
+        connection.execute("CREATE SCHEMA IF NOT EXISTS TAP_UPLOAD")
+        connection.execute("CREATE OR REPLACE TABLE TAP_UPLOAD.ids AS SELECT unnest(?::JSON::BIGINT[]) AS id", [json.dumps(scan["uploaded_ids"])])
     compute_expected(connection, scan["sql"])
     result_file = spell_files(list_result_files(run_directory / "results" / f"{scan['index']}.parquet"))
     return find_difference(connection, result_file, "expected", has_outer_order(scan["sql"]))

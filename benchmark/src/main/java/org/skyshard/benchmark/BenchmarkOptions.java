@@ -17,6 +17,8 @@ import org.skyshard.common.SkyshardException;
  * @param concurrency the scans in flight
  * @param classes the scan and interactive classes to run; a kind with none listed runs all of its classes
  * @param extractions whether the mix has its large extractions; without them, the other scans keep their proportions
+ * @param selective whether selective queries run beside the list; they take scan slots and reads, so the score is comparable only
+ *     with that of other such runs (journal/filters-first.md)
  * @param rate interactive queries per second
  * @param maximumRadius of an interactive query's region, in degrees
  * @param minimumDuration interactive traffic continues until this has passed and the scans have ended
@@ -30,6 +32,7 @@ public record BenchmarkOptions(
         Set<String> classes,
         TemplateSet templates,
         boolean extractions,
+        boolean selective,
         double rate,
         double maximumRadius,
         Duration minimumDuration,

@@ -17,6 +17,12 @@ enum QueryGroup {
     NEIGHBOR("neighbor", 8),
     /** Runs beside the list, on a wide release. */
     REGIONAL("regional", 0),
+    /** These five run beside the list, with the option {@code selective}. */
+    SELECTIVE_JOIN("selective_join", 0),
+    ONE_VISIT("one_visit", 0),
+    ONE_NIGHT("one_night", 0),
+    ROBUST_STATISTICS("robust_statistic", 0),
+    UPLOADED_IDS("uploaded_ids", 0),
     ID_ROW("", 30),
     ID_LIST("", 7),
     ID_LIGHT_CURVE("", 20),
@@ -37,6 +43,10 @@ enum QueryGroup {
         return Arrays.stream(values())
                 .filter(group -> !group.scanClass.isEmpty() && group.weight > 0)
                 .toList();
+    }
+
+    static List<QueryGroup> getSelectiveGroups() {
+        return List.of(SELECTIVE_JOIN, ONE_VISIT, ONE_NIGHT, ROBUST_STATISTICS, UPLOADED_IDS);
     }
 
     static List<QueryGroup> getInteractiveGroups() {

@@ -50,6 +50,7 @@ record QueryTemplate(
                 "join.yaml",
                 "science.yaml",
                 "science_held_out.yaml",
+                "selective.yaml",
                 "interactive.yaml")) {
             try (InputStream input = QueryTemplate.class.getResourceAsStream(file)) {
                 templates.addAll(List.of(mapper.readValue(input, QueryTemplate[].class)));

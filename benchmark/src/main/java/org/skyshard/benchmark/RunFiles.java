@@ -25,6 +25,7 @@ record RunFiles(Path directory) {
             String className,
             List<String> selectingClasses,
             String sql,
+            List<Long> uploadedIds,
             double seconds,
             long rowCount,
             ScanTimeline timeline) {}
@@ -62,6 +63,7 @@ record RunFiles(Path directory) {
                                 each.scan().className(),
                                 each.scan().group().getSelectingClassNames(),
                                 each.scan().sql(),
+                                each.scan().uploadedIds(),
                                 each.seconds(),
                                 each.rowCount(),
                                 each.timeline()))

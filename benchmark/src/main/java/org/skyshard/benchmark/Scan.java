@@ -9,8 +9,12 @@ import java.util.Map;
 import java.util.Random;
 import org.skyshard.benchmark.BenchmarkOptions.TemplateSet;
 
-/** One query of the scan list. */
-record Scan(int index, String template, QueryGroup group, String sql) {
+/** One query of the scan list, or beside it. Unless {@code uploadedIds} is empty, it is the column id of TAP_UPLOAD.ids. */
+record Scan(int index, String template, QueryGroup group, String sql, List<Long> uploadedIds) {
+    Scan(int index, String template, QueryGroup group, String sql) {
+        this(index, template, group, sql, List.of());
+    }
+
     String className() {
         return group.getClassName();
     }

@@ -1,6 +1,7 @@
 package org.skyshard.benchmark;
 
 import com.fasterxml.jackson.core.type.TypeReference;
+import com.google.common.base.Joiner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,9 +72,7 @@ record ScanRunner(Coordinators coordinators, Problems problems) {
         Path resultPath = getResultPath(resultDirectory, scan);
         long startNanos = System.nanoTime();
         try {
-            String idempotencyKey = UUID.randomUUID().toString();
-            String jobId = coordinators.sendRequest(
-                    RETRY_TIMEOUT, client -> client.submitJob(new TapQuery(scan.sql(), "parquet"), idempotencyKey));
+            String jobId = submitJob(scan);
             JobSummary job = coordinators.sendRequest(RETRY_TIMEOUT, client -> client.waitForJob(jobId));
             job.checkCompleted();
             long rowCount = job.rowCount() > MAXIMUM_SINGLE_FILE_ROW_COUNT
@@ -87,6 +86,29 @@ record ScanRunner(Coordinators coordinators, Problems problems) {
             problems.recordFailure(e, scan.sql());
             return new Completion(scan, Double.POSITIVE_INFINITY, 0, System.nanoTime(), ScanTimeline.UNKNOWN);
         }
+    }
+
+    private String submitJob(Scan scan) {
+        TapQuery query = new TapQuery(scan.sql(), "parquet");
+        if (scan.uploadedIds().isEmpty()) {
+            return submitJob(query);
+        }
+        try {
+            Path file = Files.createTempFile("skyshard-ids-", ".csv");
+            try {
+                Files.writeString(file, "id\n" + Joiner.on('\n').join(scan.uploadedIds()) + "\n");
+                return submitJob(query.withUpload("ids", file));
+            } finally {
+                Files.delete(file);
+            }
+        } catch (IOException e) {
+            throw SkyshardException.classify(e);
+        }
+    }
+
+    private String submitJob(TapQuery query) {
+        String idempotencyKey = UUID.randomUUID().toString();
+        return coordinators.sendRequest(RETRY_TIMEOUT, client -> client.submitJob(query, idempotencyKey));
     }
 
     private ScanTimeline fetchTimeline(String jobId) {

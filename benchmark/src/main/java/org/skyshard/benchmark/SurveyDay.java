@@ -1,6 +1,7 @@
 package org.skyshard.benchmark;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterators;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -9,9 +10,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +28,12 @@ import org.skyshard.common.client.TapResult;
 public final class SurveyDay {
     private static final Duration MIN_WARMUP_DURATION = Duration.ofSeconds(3);
     private static final Duration MAX_WARMUP_DURATION = Duration.ofSeconds(10);
+    private static final Duration REGIONAL_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration SELECTIVE_INTERVAL = Duration.ofSeconds(2);
 
     private record TableSize(String release, long rowCount) {}
 
-    /** {@code scans} has the {@code listLength} scans of the list, and then the regional ones. */
+    /** {@code scans} has the {@code listLength} scans of the list, and then the periodic ones. */
     private record Phase(
             List<Completion> scans,
             int listLength,
@@ -41,6 +47,7 @@ public final class SurveyDay {
     private final Consumer<String> progress;
     private final Problems problems = new Problems();
     private ColumnVariants variants = ColumnVariants.NONE;
+    private @Nullable SelectiveGenerator selectiveGenerator;
 
     private SurveyDay(BenchmarkOptions options, Coordinators coordinators, RunFiles files, Consumer<String> progress) {
         this.options = options;
@@ -69,6 +76,13 @@ public final class SurveyDay {
         variants = ColumnVariants.fetchVariants(coordinators, objects.release);
         ObjectSample sample =
                 options.rate() > 0 ? ObjectSample.fetchSample(coordinators, objects.rowCount, options.seed()) : null;
+        if (options.selective()) {
+            selectiveGenerator = new SelectiveGenerator(
+                    coordinators,
+                    sample != null ? sample : ObjectSample.fetchSample(coordinators, objects.rowCount, options.seed()),
+                    variants,
+                    options.seed());
+        }
         runWarmup(sample);
         NodeCounters before = NodeCounters.fetchCounters(coordinators);
         Phase measured = runPhase(
@@ -154,9 +168,7 @@ public final class SurveyDay {
                         rampDuration,
                         problems);
         long startNanos = System.nanoTime();
-        RegionalScans regional = variants.isWide() && !scans.isEmpty()
-                ? new RegionalScans(new ScanRunner(coordinators, problems), variants, scanCount, seed, results)
-                : null;
+        List<PeriodicScans> periodic = scans.isEmpty() ? List.of() : startPeriodicScans(scanCount, seed, results);
         List<Completion> completions = new ArrayList<>();
         CounterSampler sampler = new CounterSampler(coordinators, scans.size());
         InteractiveLoad.Outcome outcome;
@@ -165,7 +177,8 @@ public final class SurveyDay {
             Thread.sleep(minimumDuration.minusNanos(System.nanoTime() - startNanos));
         } finally {
             outcome = load == null ? new InteractiveLoad.Outcome(List.of(), List.of()) : load.stop();
-            completions.addAll(regional == null ? List.of() : regional.stop());
+            periodic.forEach(PeriodicScans::stopSubmitting);
+            periodic.forEach(each -> completions.addAll(each.awaitCompletions()));
         }
         long scanNanos = completions.stream()
                 .limit(scans.size())
@@ -173,6 +186,29 @@ public final class SurveyDay {
                 .max()
                 .orElse(0);
         return new Phase(completions, scans.size(), scanNanos / 1e9, outcome, sampler.awaitSample());
+    }
+
+    /** The scans are numbered from {@code firstIndex}. */
+    private List<PeriodicScans> startPeriodicScans(int firstIndex, long seed, Path results) {
+        ScanRunner runner = new ScanRunner(coordinators, problems);
+        AtomicInteger nextIndex = new AtomicInteger(firstIndex);
+        List<PeriodicScans> periodic = new ArrayList<>();
+        if (variants.isWide()) {
+            Random random = new Random(seed + firstIndex);
+            Iterator<QueryTemplate> templates =
+                    Iterators.cycle(QueryTemplate.getTemplates(QueryGroup.REGIONAL, variants));
+            periodic.add(new PeriodicScans(
+                    runner,
+                    REGIONAL_INTERVAL,
+                    () -> Scan.renderScan(nextIndex.getAndIncrement(), templates.next(), variants, random),
+                    results));
+        }
+        SelectiveGenerator generator = selectiveGenerator;
+        if (generator != null) {
+            periodic.add(new PeriodicScans(
+                    runner, SELECTIVE_INTERVAL, () -> generator.generateScan(nextIndex.getAndIncrement()), results));
+        }
+        return periodic;
     }
 
     /** Results are bit-identical however scans share passes, so a difference from the run alone is a wrong answer. */

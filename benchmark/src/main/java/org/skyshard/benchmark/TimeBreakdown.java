@@ -64,7 +64,7 @@ record TimeBreakdown(
     /** {@code start}, {@code ninetyPercent} and {@code end} are the counters when none, 90% and all of the list had ended. */
     record Samples(NodeCounters start, NodeCounters ninetyPercent, NodeCounters end) {}
 
-    /** {@code scans} has the {@code listLength} scans of the list, and the regional ones. */
+    /** {@code scans} has the {@code listLength} scans of the list, and the periodic ones. */
     static TimeBreakdown computeBreakdown(
             List<Completion> scans, int listLength, long detectionCount, Samples samples) {
         List<Completion> succeeded =

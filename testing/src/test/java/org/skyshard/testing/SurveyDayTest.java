@@ -53,6 +53,28 @@ class SurveyDayTest {
         assertThat(verifyAnswers(run)).endsWith(": 1 wrong\nstatus 1");
     }
 
+    /** The duration continues the schedule after the list, until each template has been submitted. */
+    @Test
+    void answersAndReportsSelectiveQueries() throws Exception {
+        Path run = directory.resolve("run");
+        try (ProcessCluster cluster = ProcessCluster.startCluster(directory.resolve("cluster"), 1, 1, 1, Map.of())) {
+            String url = cluster.getUrl(0);
+            runCommand(
+                    "release generate dr1 --objects 4000 --replication 1 --chunk-size 500000 --publish --url " + url);
+            JsonNode report = new ObjectMapper()
+                    .readTree(runCommand(
+                            "benchmark --selective --scans 1 --rate 0 --duration 16 --warmup 0 --seed 1 --json --url "
+                                    + url,
+                            "--output",
+                            run.toString()));
+            assertThat(report.get("scan_count").asInt()).isEqualTo(1);
+            assertThat(report.get("scan_classes").fieldNames())
+                    .toIterable()
+                    .contains("selective_join", "one_visit", "one_night", "robust_statistic", "uploaded_ids");
+        }
+        assertThat(verifyAnswers(run)).endsWith("7 scans and 0 interactive answers checked: 0 wrong\nstatus 0");
+    }
+
     @Test
     void drawsColumnVariantsOfAReleaseWithAReservedName() throws Exception {
         Path run = directory.resolve("run");

@@ -88,6 +88,12 @@ public final class BenchmarkCommand implements Callable<Integer> {
     private boolean noExtractions;
 
     @Option(
+            names = "--selective",
+            description = "Also submit a selective join, a visit, a night, robust statistics or uploaded IDs every 2 s,"
+                    + " and report their waits.")
+    private boolean selective;
+
+    @Option(
             names = "--alone",
             paramLabel = "SCANS",
             description =
@@ -137,6 +143,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
                 Set.copyOf(classes),
                 parseChoice("--templates", templates, TemplateSet.values()),
                 !noExtractions,
+                selective,
                 Objects.requireNonNullElse(rate, shortRun ? 100.0 : 500.0),
                 maximumRadiusArcsec / 3600,
                 Duration.ofSeconds(Objects.requireNonNullElse(durationSeconds, lookupsOnly ? 30 : 0)),
