@@ -14,8 +14,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -116,14 +118,47 @@ class UploadRoutingTest {
         }
     }
 
+    /** The workers' read limit makes the scan of 24 columns take several seconds. */
+    @Test
+    void releasesTheUploadOfARunningSynchronousScan() throws IOException {
+        String fluxSum = Stream.of("u", "g", "r", "i", "z", "y")
+                .map("o.%1$s_psf_flux + o.%1$s_psf_flux_err + o.%1$s_model_flux + o.%1$s_model_flux_err"::formatted)
+                .collect(Collectors.joining(" + "));
+        String sql = "SELECT COUNT(o.object_id), COUNT(DISTINCT u.padding), MAX(" + fluxSum
+                + ") FROM TAP_UPLOAD.u AS u LEFT JOIN object AS o ON " + MATCH;
+        CompletableFuture<List<String>> rows = CompletableFuture.supplyAsync(() -> fetchRows(sql, upload));
+
+        await().atMost(TIMEOUT).until(() -> sumCounter("running_scans") > 0);
+        await().atMost(TIMEOUT).until(() -> sumCounter("memory_uploads_bytes") == 0);
+
+        assertThat(readCounter("memory_uploads_bytes")).isNotEmpty();
+        assertThat(sumCounter("running_scans")).isPositive();
+        assertThat(rows.join().getFirst())
+                .startsWith(matchPositions(targets, objects).size() + "," + TARGET_COUNT + ",");
+    }
+
+    @Test
+    void keepsAFewThousandIdsInteractive() throws IOException {
+        long scanCount = sumCounter("scan_queries");
+
+        List<String> rows = fetchRows(
+                "SELECT COUNT(o.ra) FROM TAP_UPLOAD.u AS u JOIN object AS o ON o.object_id = u.id",
+                writeUpload(objects.subList(0, 2_500)));
+
+        assertThat(rows).containsExactly("2500");
+        assertThat(sumCounter("scan_queries")).isEqualTo(scanCount);
+    }
+
     @Test
     void readsOnlyTheChunksThatReceiveRows() throws IOException {
         List<Row> crowded = Collections.nCopies(TARGET_COUNT, objects.getFirst());
         Path file = writeUpload(crowded);
         long before = sumCounter("chunk_executions");
         assertThat(fetchRows(CROSS_MATCH, file)).isEqualTo(matchPositions(crowded, objects));
-        assertThat(fetchRows("SELECT COUNT(*) FROM TAP_UPLOAD.u JOIN object ON id = object_id", file))
-                .containsExactly("" + TARGET_COUNT);
+        // A join with fewer IDs would be interactive, which the counter omits.
+        Path idFile = writeUpload(Collections.nCopies(3 * TARGET_COUNT, objects.getFirst()));
+        assertThat(fetchRows("SELECT COUNT(*) FROM TAP_UPLOAD.u JOIN object ON id = object_id", idFile))
+                .containsExactly("" + 3 * TARGET_COUNT);
         assertThat(sumCounter("chunk_executions") - before).isBetween(2L, 5L);
         assertThat(fetchRows("SELECT COUNT(*) FROM TAP_UPLOAD.u JOIN object ON -id = object_id", file))
                 .containsExactly("0");

@@ -16,9 +16,6 @@ import org.skyshard.coordinator.query.ReleasableBatches;
  * in their files on the workers, from which each stage that scans one reads it.
  */
 final class JobUploads {
-    /** Retaining smaller uploads costs less than reading them again. */
-    private static final long MAXIMUM_RETAINED_BYTES = 1 << 20;
-
     final List<AttachedTable> tables = new ArrayList<>();
 
     private final JobStorage storage;
@@ -32,14 +29,14 @@ final class JobUploads {
         byteCount = JobRequests.sumUploadBytes(request);
         for (AttachedTable table : JobRequests.readUploads(storage.files(), request)) {
             TableSchema schema = table.schema();
-            batchLists.add(new ReleasableBatches(table.batches(), () -> readBatches(schema)));
+            batchLists.add(new ReleasableBatches(table.batches(), () -> readBatches(schema), () -> {}));
             tables.add(new AttachedTable(schema, batchLists.getLast()));
         }
     }
 
     /** Drops the rows of large uploads, and returns their share of {@code memory}. */
     void releaseLargeUploads(QueryMemory memory) {
-        if (byteCount > MAXIMUM_RETAINED_BYTES) {
+        if (byteCount > ReleasableBatches.MAXIMUM_RETAINED_BYTES) {
             batchLists.forEach(ReleasableBatches::releaseBatches);
             memory.releaseUploadMemory();
         }

@@ -17,6 +17,7 @@ import org.skyshard.exchange.task.RowConstraints;
 import org.skyshard.plan.ChunkRouting;
 import org.skyshard.plan.Region;
 import org.skyshard.plan.Regions;
+import org.skyshard.plan.RoutedInput;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.ScanConstraint;
 import org.skyshard.plan.Stage;
@@ -47,13 +48,14 @@ final class ChunkSelector {
         Map<Integer, StageChunks> chunksByStage = new HashMap<>();
         for (int id = 0; id < query.plan().getStagesCount(); id++) {
             if (query.plan().getStages(id).getKind() == Stage.Kind.CHUNKS) {
-                chunksByStage.put(id, selectChunks(query.sources(), query.plan().getStages(id)));
+                chunksByStage.put(id, selectChunks(query, query.plan().getStages(id)));
             }
         }
         return chunksByStage;
     }
 
-    private StageChunks selectChunks(QuerySources sources, Stage stage) throws InterruptedException {
+    private StageChunks selectChunks(PreparedQuery query, Stage stage) throws InterruptedException {
+        QuerySources sources = query.sources();
         PinnedRelease release = sources.getRelease(stage.getSliceTable());
         ReleaseManifest manifest = release.getManifest();
         List<ScanConstraint> constraints = new ArrayList<>();
@@ -67,6 +69,15 @@ final class ChunkSelector {
             RoaringBitmap chunks = findChunks(manifest, stage, constraints);
             double parentRowCount = estimateParentRows(manifest, stage, chunks);
             boolean isLookup = isLookup(stage, chunks, parentRowCount) || isSmallRegion(manifest, stage, chunks);
+            // Routed IDs are read like a list of constants, once the index has located their rows.
+            for (RoutedInput input : Stages.getRoutedInputs(stage)) {
+                long idCount = input.getEstimatedRowCount();
+                if (RoutingLocator.locatesIds(query.plan(), input)
+                        && idCount <= LocatedRows.MAXIMUM_LOOKUP_LOCATION_COUNT) {
+                    parentRowCount = Math.min(parentRowCount, (double) idCount);
+                    isLookup |= chunks.getCardinality() <= StageChunks.MAXIMUM_LOOKUP_CHUNK_COUNT;
+                }
+            }
             return estimateCost(manifest, stage, chunks, Map.of(), parentRowCount, isLookup);
         }
 

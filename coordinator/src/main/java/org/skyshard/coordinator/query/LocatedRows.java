@@ -29,7 +29,7 @@ import org.skyshard.storage.release.TableIndex;
  */
 record LocatedRows(Map<Integer, ChunkRows> rowsByChunk, double parentRowCount, boolean isLookup) {
     /** Each location costs a page of every column, so a scan of their chunks is faster for more. */
-    private static final int MAXIMUM_LOOKUP_LOCATION_COUNT = 10_000;
+    static final int MAXIMUM_LOOKUP_LOCATION_COUNT = 10_000;
 
     /** Searches an index for the stage's most selective list of IDs or keys. Returns null if there is none, or it has too many rows. */
     static @Nullable LocatedRows locateRows(IdLocator locator, QuerySources sources, Stage stage)

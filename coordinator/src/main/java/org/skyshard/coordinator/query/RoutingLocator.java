@@ -41,10 +41,7 @@ final class RoutingLocator implements ReleaseRouter.KeyLocator {
         Stage stage = plan.getStages(stageId);
         for (RoutedInput input : Stages.getRoutedInputs(stage)) {
             ChunkRouting routing = input.getRouting();
-            // The workers route the output of other stages, and report no rows.
-            boolean locatesIds = routing.hasIdColumn()
-                    && plan.getStages(input.getStage()).getKind() == Stage.Kind.SINGLE
-                    && input.getEstimatedRowCount() <= IdLocator.MAXIMUM_LOCATION_COUNT;
+            boolean locatesIds = locatesIds(plan, input);
             if ((routing.hasKey() || locatesIds) && chunks.rowsByChunk().isEmpty()) {
                 String orphanTable = locatesIds ? "" : LocatedRows.findOrphanTable(stage, routing.getTable());
                 Target target = new Target(routing, orphanTable, new ConcurrentHashMap<>());
@@ -58,6 +55,13 @@ final class RoutingLocator implements ReleaseRouter.KeyLocator {
             }
         }
         return chunks;
+    }
+
+    /** Returns true if the rows of the input's IDs are recorded. The workers route the output of other stages, and report no rows. */
+    static boolean locatesIds(QueryPlan plan, RoutedInput input) {
+        return input.getRouting().hasIdColumn()
+                && plan.getStages(input.getStage()).getKind() == Stage.Kind.SINGLE
+                && input.getEstimatedRowCount() <= IdLocator.MAXIMUM_LOCATION_COUNT;
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -17,6 +18,7 @@ import org.skyshard.cluster.rpc.CounterService;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.vector.RowRangeSource;
 import org.skyshard.coordinator.api.PinnedVersions;
 import org.skyshard.coordinator.api.QueryRequest;
@@ -35,6 +37,9 @@ import org.slf4j.LoggerFactory;
 /** Runs queries that have no job: they write no metadata, and their results stay where they were produced. */
 public final class SynchronousQueries implements QueryService {
     private static final Logger LOG = LoggerFactory.getLogger(SynchronousQueries.class);
+
+    /** A shorter query keeps its uploads in the heap, since decoding them again for a later stage could double its time. */
+    private static final long UPLOAD_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final class ReleaseDeletedException extends SkyshardException {
         private static final long serialVersionUID = 1;
@@ -160,7 +165,7 @@ public final class SynchronousQueries implements QueryService {
         try (PreparedQuery query = preparer.prepareQuery(request, key.getId(), PinnedVersions.NONE, registration)) {
             request.trace().endPhase(QueryTrace.Phase.PLANNING);
             return query.tableChange() == null
-                    ? createResult(key, query.releaseName(), runQuery(key, query, registration, memory))
+                    ? createResult(key, query.releaseName(), runQuery(key, request, query, registration, memory))
                     : null;
         }
     }
@@ -178,7 +183,11 @@ public final class SynchronousQueries implements QueryService {
     }
 
     private QueryOutput runQuery(
-            QueryKey key, PreparedQuery query, QueryRegistry.Registration registration, QueryMemory memory)
+            QueryKey key,
+            QueryRequest request,
+            PreparedQuery query,
+            QueryRegistry.Registration registration,
+            QueryMemory memory)
             throws InterruptedException {
         try (QueryGate.Execution lookup = gate.beginExecution(query.user())) {
             QueryOutput output = runner.runQuery(
@@ -192,11 +201,18 @@ public final class SynchronousQueries implements QueryService {
                             if (!memory.tryBeginScan(query.plan())) {
                                 throw new QueryMemory.DeferralException();
                             }
+                            if (!ticket.isAdmitted()) {
+                                releaseUploads(request);
+                            }
                         }
 
                         @Override
                         public void handleProgress(QueryExecution execution) {
                             checkRelease(query);
+                            if (execution.getElapsedNanos() > UPLOAD_RETENTION_NANOS
+                                    && execution.isWaitingForWorkers()) {
+                                releaseUploads(request);
+                            }
                         }
                     },
                     registration);
@@ -207,6 +223,14 @@ public final class SynchronousQueries implements QueryService {
                 checkRelease(query);
             }
             throw e;
+        }
+    }
+
+    private static void releaseUploads(QueryRequest request) {
+        for (AttachedTable upload : request.uploads()) {
+            if (upload.batches() instanceof ReleasableBatches batches) {
+                batches.releaseBatches();
+            }
         }
     }
 

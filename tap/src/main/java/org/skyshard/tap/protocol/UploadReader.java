@@ -3,6 +3,7 @@ package org.skyshard.tap.protocol;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -26,7 +27,9 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.Batches;
+import org.skyshard.coordinator.query.ReleasableBatches;
 import org.skyshard.coordinator.query.TableChanges;
 import org.skyshard.coordinator.tapschema.AttachedTables;
 import org.skyshard.ingest.reader.TableDecoder;
@@ -83,7 +86,12 @@ public final class UploadReader implements AutoCloseable {
         TableFiles.@Nullable Table tryReadTable(long availableBytes) throws IOException;
     }
 
-    private record OpenUpload(String name, Decoder decoder, DecoderPool pool) {}
+    private record OpenUpload(String name, Decoder decoder, DecoderPool pool) {
+        /** An earlier call of the decoder must have succeeded with at most {@code byteLimit}. */
+        synchronized List<Batch> decodeAgain(String user, long byteLimit) {
+            return pool.tryReadTable(user, decoder, byteLimit).orElseThrow().batches();
+        }
+    }
 
     private static final String INLINE_SCHEME = "param:";
     private static final long MAX_SMALL_FILE_BYTES = 256 << 10;
@@ -137,7 +145,7 @@ public final class UploadReader implements AutoCloseable {
         }
     }
 
-    /** Reserves {@code byteLimit} while it decodes, and the decoded size until the request ends. Returns no table if they need more. */
+    /** Reserves {@code byteLimit} while it decodes, and the decoded size until the request ends or releases them. Returns no table if they need more. */
     private List<AttachedTable> readTables(HttpCall call, List<OpenUpload> uploads, long byteLimit) {
         BufferBudget.Reservation reservation = disconnectMonitor.runWhileConnected(
                 call, () -> memory.reserveBytes(call.getUser().name(), byteLimit));
@@ -145,13 +153,30 @@ public final class UploadReader implements AutoCloseable {
         List<AttachedTable> tables = List.of();
         try {
             tables = disconnectMonitor.runWhileConnected(call, () -> decodeTables(call, uploads, byteLimit));
-            return tables;
         } finally {
-            reservation.shrinkTo(tables.stream()
-                    .flatMap(table -> table.batches().stream())
-                    .mapToLong(Batches::getByteSize)
-                    .sum());
+            reservation.shrinkTo(sumBytes(tables));
         }
+        if (sumBytes(tables) <= ReleasableBatches.MAXIMUM_RETAINED_BYTES) {
+            return tables;
+        }
+        // A query releases all its uploads together. Their parts exist until the request ends.
+        return Streams.zip(
+                        tables.stream(),
+                        uploads.stream(),
+                        (table, upload) -> new AttachedTable(
+                                table.schema(),
+                                new ReleasableBatches(
+                                        table.batches(),
+                                        () -> upload.decodeAgain(call.getUser().name(), byteLimit),
+                                        () -> reservation.shrinkTo(0))))
+                .toList();
+    }
+
+    private static long sumBytes(List<AttachedTable> tables) {
+        return tables.stream()
+                .flatMap(table -> table.batches().stream())
+                .mapToLong(Batches::getByteSize)
+                .sum();
     }
 
     private static List<Upload> parseUploads(RequestParameters parameters) {
