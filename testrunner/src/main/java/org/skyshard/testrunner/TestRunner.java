@@ -52,7 +52,7 @@ record TestRunner(ShardLauncher launcher, int jvmCount, boolean isFast, PrintStr
         System.exit(runner.runShards(Shard.listShards(rootDirectory, durations)) ? 0 : 1);
     }
 
-    /** Returns whether no test failed, and every module had a test that passed. */
+    /** Returns whether no test failed, and one passed in every module, or in any module if {@code isFast}. */
     boolean runShards(List<Shard> shards) throws IOException, InterruptedException, ExecutionException {
         output.printf("Running %d shards in %d JVMs; logs: %s%n", shards.size(), jvmCount, launcher.logDirectory());
         List<Callable<ShardResult>> tasks = shards.stream()
@@ -120,12 +120,15 @@ record TestRunner(ShardLauncher launcher, int jvmCount, boolean isFast, PrintStr
                             moduleResults.stream()
                                     .mapToLong(ShardResult::seconds)
                                     .sum());
-                    if (passedCount == 0) {
+                    // All tests of a module may start processes.
+                    if (passedCount == 0 && !isFast) {
                         failures.add("no test passed in the module " + moduleName);
                     }
                 });
         if (results.isEmpty()) {
             failures.add("no test class was found");
+        } else if (isFast && results.stream().allMatch(result -> result.passedCount() == 0)) {
+            failures.add("no test passed");
         }
         output.println("Failed tests: " + failures.size());
         failures.forEach(line -> output.println("  " + line));

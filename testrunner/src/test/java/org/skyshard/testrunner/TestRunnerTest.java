@@ -63,6 +63,18 @@ class TestRunnerTest {
     }
 
     @Test
+    void acceptsAFastRunThatOmitsAllTestsOfOneModule() throws Exception {
+        Path otherModule = Files.createDirectories(directory.resolve("other/target")).getParent();
+        Files.writeString(otherModule.resolve("target/test-class-path.txt"), "");
+        Shard omitted = new Shard(otherModule, ProcessOnly.class.getName(), 0, 1, 0);
+        Shard passing = new Shard(directory, Passing.class.getName(), 0, 1, 0);
+        TestRunner runner = createRunner(true, Duration.ofMinutes(5));
+
+        assertThat(runner.runShards(List.of(omitted, passing))).isTrue();
+        assertThat(runner.runShards(List.of(omitted))).isFalse();
+    }
+
+    @Test
     void killsAJvmAtTheTimeout() throws Exception {
         assertThat(runClass("Blocking", 1, Duration.ofSeconds(1))).isFalse();
         assertThat(getOutput()).contains("exceeded the timeout of 1 s");
@@ -93,15 +105,19 @@ class TestRunnerTest {
     }
 
     private boolean runClass(String simpleName, int shardCount, Duration timeout) throws Exception {
-        return new TestRunner(
-                        new ShardLauncher(List.of("-Xmx128m"), directory, timeout),
-                        1,
-                        false,
-                        new PrintStream(output, true, StandardCharsets.UTF_8))
+        return createRunner(false, timeout)
                 .runShards(IntStream.range(0, shardCount)
                         .mapToObj(index -> new Shard(
                                 directory, TestRunnerTest.class.getName() + "$" + simpleName, index, shardCount, 0))
                         .toList());
+    }
+
+    private TestRunner createRunner(boolean isFast, Duration timeout) {
+        return new TestRunner(
+                new ShardLauncher(List.of("-Xmx128m"), directory, timeout),
+                1,
+                isFast,
+                new PrintStream(output, true, StandardCharsets.UTF_8));
     }
 
     private String getOutput() {
@@ -155,6 +171,9 @@ class TestRunnerTest {
             Thread.currentThread().join();
         }
     }
+
+    @Tag("process")
+    static class ProcessOnly extends Passing {}
 
     static class Empty {}
 
