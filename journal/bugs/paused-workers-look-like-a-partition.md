@@ -8,8 +8,11 @@ were still silent right after the answer. The peer's probe waits 300 ms and was 
 a paused machine resumed. Its workers then answered all coordinators within milliseconds, in any order, and the peer often won.
 
 **Fix.** `LinkChecks` asks about each silent worker separately, from 150 ms of silence on and without waiting. A link has failed only if that
-same worker stays silent for 350 ms after it answered the peer, or for 1 s if all silent workers share a failure domain. The request starts earlier than
+same worker stays silent for 550 ms after it answered the peer. The request starts earlier than
 before, so a real partition is still detected after 700 ms of silence. The log now names the workers, or the release, that caused the decision.
+
+The first fix waited 350 ms, or 1 s if all silent workers shared a failure domain. That delayed the detection to 1.15 s, and weakened the promise in `guarantees.md`.
+The race lasts milliseconds, so the longest wait that fits into the silence timeout now serves both cases.
 
 Ignoring a single failure domain altogether was rejected, since a lasting partition from one machine should still be forwarded. Requiring two failed links was
 rejected too: one failed link and one dead worker can hold both replicas of a chunk.

@@ -27,9 +27,6 @@ final class RouteSelector {
     /** For this long after a partition the timeout is halved, because a flapping link restarts it again and again. */
     private static final Duration FLAPPING_PERIOD = Duration.ofSeconds(10);
 
-    /** How long the links to one failure domain must have failed. Until then, replicas in other domains serve its chunks. */
-    static final Duration SINGLE_DOMAIN_TIMEOUT = Duration.ofSeconds(1);
-
     private static final int SAMPLED_WORKER_COUNT = 4;
 
     private final NodeInfo localNode;
@@ -150,9 +147,8 @@ final class RouteSelector {
         if (!hasSeveralWorkers(silentWorkers)) {
             return List.of();
         }
-        Duration timeout = countFailureDomains(silentWorkers) == 1 && countFailureDomains(membership.getWorkers()) > 1
-                ? SINGLE_DOMAIN_TIMEOUT
-                : getSilenceTimeout().dividedBy(2);
+        // A peer is asked after SUSPICION_DELAY, so this timeout expires with the silence timeout and delays no detection.
+        Duration timeout = getSilenceTimeout().minus(SUSPICION_DELAY);
         return silentWorkers.stream()
                 .filter(worker -> links.hasFailedLink(worker.id(), timeout))
                 .toList();
@@ -168,10 +164,6 @@ final class RouteSelector {
     /** One of several workers does not count, because other replicas serve its chunks. */
     private boolean hasSeveralWorkers(List<NodeInfo> workers) {
         return workers.size() >= Math.clamp(membership.getWorkers().size(), 1, 2);
-    }
-
-    private static long countFailureDomains(List<NodeInfo> workers) {
-        return workers.stream().map(NodeInfo::failureDomain).distinct().count();
     }
 
     private static List<String> sampleWorkerIds(List<NodeInfo> workers) {

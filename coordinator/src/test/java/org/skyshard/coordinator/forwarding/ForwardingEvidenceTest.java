@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,6 +25,7 @@ import org.skyshard.coordinator.protocol.ForwardingServiceGrpc;
 /** Which silent workers make a coordinator forward its queries. Durations are asserted only as lower bounds. */
 class ForwardingEvidenceTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration LINK_TIMEOUT = RouteSelector.SILENCE_TIMEOUT.minus(RouteSelector.SUSPICION_DELAY);
 
     private final FakeNodes nodes = new FakeNodes();
     private final Set<String> reachedIds = ConcurrentHashMap.newKeySet();
@@ -47,12 +49,16 @@ class ForwardingEvidenceTest {
     private final NodeInfo first = nodes.startNode("worker-0", NodeRole.WORKER, "machine-0");
     private final NodeInfo neighbor = nodes.startNode("worker-1", NodeRole.WORKER, "machine-0");
     private final NodeInfo remote = nodes.startNode("worker-2", NodeRole.WORKER, "machine-1");
-    private final RouteSelector selector = new RouteSelector(
-            nodes.localNode,
-            nodes,
-            nodes.channels,
-            Reflection.newProxy(ReleaseCatalog.class, (_, _, _) -> false),
-            nodes.health);
+    private final RouteSelector selector = createSelector();
+
+    private RouteSelector createSelector() {
+        return new RouteSelector(
+                nodes.localNode,
+                nodes,
+                nodes.channels,
+                Reflection.newProxy(ReleaseCatalog.class, (_, _, _) -> false),
+                nodes.health);
+    }
 
     @AfterEach
     void closeNodes() {
@@ -82,13 +88,27 @@ class ForwardingEvidenceTest {
     @Test
     void letsWorkersThatHaveAnsweredAPeerAnswerThisCoordinatorToo() {
         assertThat(measureTimeFromReportToForwarding(first, remote))
-                .isGreaterThanOrEqualTo(RouteSelector.SILENCE_TIMEOUT.dividedBy(2));
+                .isGreaterThanOrEqualTo(LINK_TIMEOUT);
     }
 
     @Test
-    void waitsLongerForTheWorkersOfOneFailureDomain() {
-        assertThat(measureTimeFromReportToForwarding(first, neighbor))
-                .isGreaterThanOrEqualTo(RouteSelector.SINGLE_DOMAIN_TIMEOUT);
+    void letsTheWorkersOfOneFailureDomainAnswerThisCoordinatorToo() {
+        assertThat(measureTimeFromReportToForwarding(first, neighbor)).isGreaterThanOrEqualTo(LINK_TIMEOUT);
+    }
+
+    /** A busy machine can delay the peer's report, so one of several attempts suffices. */
+    @Test
+    void forwardsWithinTheSilenceTimeoutOfAReport() {
+        Set<Route> routes = new HashSet<>();
+        for (int attempt = 0; attempt < 10 && !routes.contains(new Route.Forward(peer)); attempt++) {
+            RouteSelector newSelector = createSelector();
+            silenceWorkers(first, neighbor);
+            reachedIds.addAll(List.of(first.id(), neighbor.id()));
+            assertThat(newSelector.selectRoute()).isEqualTo(Route.LOCAL);
+            Concurrency.sleepFor(RouteSelector.SILENCE_TIMEOUT);
+            routes.add(newSelector.selectRoute());
+        }
+        assertThat(routes).contains(new Route.Forward(peer));
     }
 
     @Test
