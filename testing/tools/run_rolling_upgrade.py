@@ -45,6 +45,14 @@ QUERIES = (
     "SELECT COUNT(*) FROM object WHERE 1 = CONTAINS(POINT(ra, dec), CIRCLE(266, -29, 20))",
     "SELECT u.id, o.object_id FROM TAP_UPLOAD.targets AS u JOIN object AS o ON DISTANCE(u.ra, u.dec, o.ra, o.dec) < 0.001",
     "SELECT u.id, COUNT(*) FROM TAP_UPLOAD.targets AS u JOIN detection AS d ON d.object_id = u.id GROUP BY u.id",
+    # Kept rows, prefilters, nearest neighbors and counts over an inequality, whose plans changed in 0.6.0.
+    "WITH s AS (SELECT psf_flux AS f FROM detection WHERE MOD(detection_id, 9) = 0) "
+    "SELECT MEDIAN(ABS(f - m)), COUNT(*) FROM s, (SELECT MEDIAN(f) AS m FROM s) AS t",
+    "SELECT d.detection_id, d.psf_flux FROM object AS o JOIN detection AS d USING (object_id) WHERE MOD(o.object_id, 997) = 1",
+    "SELECT COUNT(*), SUM(psf_flux) FROM detection WHERE MOD(visit_id, 500) = 7",
+    "SELECT i, j FROM (SELECT a.object_id AS i, b.object_id AS j, ROW_NUMBER() OVER (PARTITION BY a.object_id "
+    "ORDER BY DISTANCE(a.ra, a.dec, b.ra, b.dec), b.object_id) AS n FROM object AS a, object AS b WHERE MOD(a.tract, 5) = 0) AS t WHERE n <= 3",
+    "SELECT a.object_id, COUNT(*) FROM object AS a JOIN object AS b ON a.ebv < b.ebv GROUP BY a.object_id",
     *(f"SELECT COUNT(DISTINCT {key}) FROM detection" for key in ROUNDED_KEYS),
 )
 TABLE_SOURCE = "SELECT object_id, ra, dec, tract FROM object WHERE MOD(tract, 3) = 0"
@@ -227,7 +235,7 @@ def upgrade_nodes(launcher: Path, directory: Path, workload: Workload) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("version", help="a released commit (295433e3 or later), or the path of its bin/skyshard")
+    parser.add_argument("version", help="the commit of the previous release, or the path of its bin/skyshard")
     parser.add_argument("--launcher", type=Path, default=CHECKOUT / "bin" / "skyshard", help="the new version")
     parser.add_argument("--port", type=int, default=18080, help="the first coordinator's HTTP port")
     parser.add_argument("--objects", type=int, default=10_000)
