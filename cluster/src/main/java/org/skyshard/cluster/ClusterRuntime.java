@@ -27,6 +27,7 @@ import org.skyshard.cluster.metadata.ZooKeeperStore;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.node.NodeRole;
+import org.skyshard.cluster.registry.ClusterVersion;
 import org.skyshard.cluster.registry.NodeRegistration;
 import org.skyshard.cluster.registry.OnDemandMembership;
 import org.skyshard.cluster.registry.PlannedShutdowns;
@@ -103,6 +104,10 @@ public class ClusterRuntime implements AutoCloseable {
                     settings.getValue(NodeSettings.METADATA_SESSION_TIMEOUT),
                     credentials);
             resources.push(metadata::close);
+            var _ = retryUntilAvailable(() -> {
+                ClusterVersion.checkLocalNode(metadata, settings.getValue(NodeSettings.METADATA_SESSION_TIMEOUT));
+                return metadata;
+            });
             server = new RpcServer(configuration.id(), configuration.bindHost(), configuration.rpcPort(), credentials);
             resources.push(server::close);
             GrpcChannels channels = new GrpcChannels(credentials);
@@ -348,6 +353,7 @@ public class ClusterRuntime implements AutoCloseable {
             resources.push(created::close);
             server.addService(created.getService());
             releaseCatalog = created;
+            resources.push(new ClusterVersion(metadata, services.membership()));
         }
     }
 

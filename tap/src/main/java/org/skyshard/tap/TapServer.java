@@ -11,7 +11,6 @@ import java.net.InetAddress;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.X509Certificate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -44,7 +43,6 @@ import org.skyshard.tap.monitoring.MonitoringRoutes;
 import org.skyshard.tap.monitoring.QueryLog;
 import org.skyshard.tap.monitoring.QueryRecorder;
 import org.skyshard.tap.protocol.CapabilitiesDocument;
-import org.skyshard.tap.protocol.DownloadRelay;
 import org.skyshard.tap.protocol.ErrorDocuments;
 import org.skyshard.tap.protocol.JobReadRoutes;
 import org.skyshard.tap.protocol.JobWriteRoutes;
@@ -57,7 +55,6 @@ import org.skyshard.tap.protocol.SyncRoutes;
 import org.skyshard.tap.protocol.UploadReader;
 import org.skyshard.tap.protocol.VosiRoutes;
 import org.skyshard.tap.security.Authenticator;
-import org.skyshard.tap.security.PeerVerifier;
 
 /** A coordinator's HTTP server: TAP, the console, monitoring and the operator routes. */
 public final class TapServer implements AutoCloseable {
@@ -193,13 +190,7 @@ public final class TapServer implements AutoCloseable {
                                 backend.getJobService(),
                                 new DocumentStreamer(
                                         new BufferBudget(memory.jobDocuments), configuration.getStallTimeout())),
-                        new ResultRoutes(
-                                backend,
-                                context,
-                                new DownloadRelay(
-                                        backend,
-                                        new PeerVerifier(readCertificateChain(options, configuration)),
-                                        configuration.getIdleTimeout().dividedBy(10))),
+                        new ResultRoutes(backend, context),
                         new JobWriteRoutes(backend.getJobService(), context, memory),
                         new VosiRoutes(
                                 backend,
@@ -209,15 +200,6 @@ public final class TapServer implements AutoCloseable {
                         new ConsoleRoutes(backend))
                 .forEach(routes -> routes.addRoutes(router));
         return router;
-    }
-
-    private static List<X509Certificate> readCertificateChain(TapOptions options, TapConfiguration configuration) {
-        return configuration.tls() == null || options.configurationFile() == null
-                ? List.of()
-                : configuration
-                        .tls()
-                        .readCertificateChain(
-                                options.configurationFile().toAbsolutePath().resolveSibling(""));
     }
 
     private static List<String> listSecurityMethods(Authenticator authenticator) {

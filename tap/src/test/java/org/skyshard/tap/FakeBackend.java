@@ -77,7 +77,6 @@ final class FakeBackend implements TapBackend, QueryService {
     volatile QueryResult peerResult;
 
     volatile List<NodeInfo> nodes = List.of();
-    volatile List<NodeInfo> outdatedCoordinators = List.of();
     volatile boolean blocksAllQueries;
     volatile QueryRequest lastRequest;
     volatile List<String> readinessProblems = List.of();
@@ -174,11 +173,6 @@ final class FakeBackend implements TapBackend, QueryService {
     @Override
     public List<NodeInfo> listNodes() {
         return nodes;
-    }
-
-    @Override
-    public List<NodeInfo> listOutdatedCoordinators() {
-        return outdatedCoordinators;
     }
 
     @Override

@@ -65,7 +65,6 @@ final class FakeJobService implements JobService {
     private volatile JobPolicy policy = JobPolicy.UNRESTRICTED;
     volatile boolean spansRecovery;
     volatile boolean spansUpgrade;
-    volatile boolean excludesOutdatedCoordinators;
     private int createdCount;
 
     private String remotelyDeletedId;
@@ -304,15 +303,5 @@ final class FakeJobService implements JobService {
     @Override
     public boolean mayHaveEarlierEncoding(String id) {
         return spansUpgrade;
-    }
-
-    @Override
-    public void excludeOutdatedCoordinators(String id) {
-        excludesOutdatedCoordinators = true;
-    }
-
-    @Override
-    public boolean excludesOutdatedCoordinators(String id) {
-        return excludesOutdatedCoordinators;
     }
 }

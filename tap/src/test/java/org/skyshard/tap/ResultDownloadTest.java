@@ -4,20 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.sun.net.httpserver.HttpServer;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -36,8 +32,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.skyshard.cluster.membership.NodeInfo;
-import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -260,76 +254,14 @@ class ResultDownloadTest extends ServerFixture {
                 .containsExactly(409, 409, 409, 206, 409, 206, 409, 200);
     }
 
-    /** A coordinator of 0.4.0 continues a download with its own bytes. A file must have those, unless it can no longer read the result. */
+    /** A range of these formats needs no ENCODING, so they must keep the bytes of 0.4.0, whose checksum this is. */
     @Test
-    void sendsOnlyFilesThatAnOutdatedCoordinatorCanResume() throws Exception {
-        HttpServer peer = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        peer.createContext("/", exchange -> {
-            String range = exchange.getRequestHeaders().getFirst("Range");
-            byte[] body = ("old " + range + " " + exchange.getRequestURI()).getBytes(StandardCharsets.UTF_8);
-            boolean isTruncated = "bytes=2-".equals(range);
-            exchange.getResponseHeaders().set("ETag", "\"old\"");
-            exchange.getResponseHeaders()
-                    .set("Skyshard-Release", "" + exchange.getRequestHeaders().get("Authorization"));
-            exchange.getResponseHeaders().set("Retry-After", "7");
-            exchange.getResponseHeaders().set("Location", "http://peer.invalid/file");
-            int status = "bytes=3-".equals(range) ? 503 : 206;
-            exchange.sendResponseHeaders(range == null ? 200 : status, body.length + (isTruncated ? 1 : 0));
-            exchange.getResponseBody().write(body);
-            exchange.getResponseBody().flush();
-            exchange.close();
-        });
-        peer.start();
-        String url = "http://127.0.0.1:" + peer.getAddress().getPort();
-        backend.nodes = List.of(new NodeInfo("old", NodeRole.COORDINATOR, 1, "127.0.0.1", 1, "rack", 1, 1, url, 1, ""));
-        backend.outdatedCoordinators = backend.nodes;
-        FakeJobService jobs = (FakeJobService) backend.getJobService();
-        jobs.spansUpgrade = true;
+    void keepsTheBytesOfTextFormats() throws Exception {
         String path = RESULTS + "/parts/part-00002-of-00004.fits";
-        try {
-            for (String format : List.of("votable", "votable/td", "fits", "parquet", "arrow")) {
-                assertThat(sendGet(path + "?FORMAT=" + format).body())
-                        .startsWith("old null " + path + "?RESPONSEFORMAT=");
-            }
-            assertThat(sendGet(path, "Range", "bytes=1-").body()).startsWith("old bytes=1- ");
-            assertThatThrownBy(() -> sendGet(path, "Range", "bytes=2-")).isInstanceOf(IOException.class);
-            assertThat(List.of(
-                            sendGet(path, "Range", "bytes=1-"),
-                            sendGet(path, "If-Match", "\"old\""),
-                            sendGet(path, "If-Match", "\"other\"")))
-                    .extracting(HttpResponse::statusCode)
-                    .containsExactly(206, 200, 412);
-            assertThat(sendGet(path, "Authorization", "Bearer token").headers().firstValue("Skyshard-Release"))
-                    .hasValue("[Bearer token]");
-            assertThat(client.getPartListJson("job1", "fits")).doesNotContain("ENCODING");
-            HttpResponse<String> refusal = sendGet(path, "Range", "bytes=3-");
-            assertThat(refusal.statusCode()).isEqualTo(503);
-            assertThat(refusal.headers().firstValue("Retry-After")).hasValue("7");
-            assertThat(refusal.headers().firstValue("Location")).hasValue("http://peer.invalid/file");
-            // These two are not relayed, so they must be the bytes of 0.4.0, whose checksum this is.
-            CRC32C checksum = new CRC32C();
-            checksum.update(fetchBytes(path + "?FORMAT=csv").body());
-            checksum.update(fetchBytes(path + "?FORMAT=tsv").body());
-            assertThat(checksum.getValue()).isEqualTo(2807026900L);
-            assertThat(jobs.excludesOutdatedCoordinators).isFalse();
-            checkOwnFileExcludesPeer(path + "?ENCODING=8");
-        } finally {
-            peer.stop(0);
-        }
-        assertThat(sendGet(path, "Range", "bytes=1-").statusCode()).isEqualTo(409);
-        checkOwnFileExcludesPeer(path);
-        backend.nodes = List.of();
-        checkOwnFileExcludesPeer(path);
-        backend.outdatedCoordinators = List.of();
-        checkOwnFileExcludesPeer(path);
-    }
-
-    private void checkOwnFileExcludesPeer(String path) throws Exception {
-        FakeJobService jobs = (FakeJobService) backend.getJobService();
-        jobs.excludesOutdatedCoordinators = false;
-        assertThat(sendGet(path).body()).startsWith("SIMPLE");
-        assertThat(jobs.excludesOutdatedCoordinators).isTrue();
-        jobs.excludesOutdatedCoordinators = false;
+        CRC32C checksum = new CRC32C();
+        checksum.update(fetchBytes(path + "?FORMAT=csv").body());
+        checksum.update(fetchBytes(path + "?FORMAT=tsv").body());
+        assertThat(checksum.getValue()).isEqualTo(2807026900L);
     }
 
     @Test

@@ -8,14 +8,11 @@ import org.skyshard.common.SkyshardException;
 
 /** One number for all the stored formats that a node reads. During a rolling upgrade, it guards the writers of new formats. */
 public final class FormatLevel {
-    /** Raised once by each version that stores something which its predecessor cannot read. Version 0.3.0 has level 0. */
+    /** Raised once by each version that stores something which its predecessor cannot read. */
     public static final int CURRENT = 3;
 
-    /** Version 0.4.0 adds column types, results in row groups, and usage totals. */
-    public static final int VERSION_0_4_0 = 1;
-
-    /** Version 0.5.0 adds checksums that identify their bytes, and result encoding 8. */
-    public static final int VERSION_0_5_0 = 2;
+    /** The level of the previous release, 0.5.0. No node runs beside one of a lower level. */
+    public static final int PREVIOUS = 2;
 
     /** The level to check before a node stores or sends anything that version 0.5.0 cannot read. */
     public static final int VERSION_0_6_0 = 3;

@@ -106,8 +106,8 @@ final class ZooKeeperSession implements AutoCloseable {
                 .sessionTimeoutMs((int) sessionTimeout.toMillis())
                 .connectionTimeoutMs((int) sessionTimeout.toMillis())
                 .retryPolicy(new RetryNTimes(0, 0))
-                .zookeeperFactory((connectString, timeoutMillis, watcher, _) ->
-                        new ZooKeeper(connectString, timeoutMillis, watcher, false, selector, configuration))
+                .zookeeperFactory((connectString, timeoutMillis, watcher, _) -> LevelPermissions.addIdentities(
+                        new ZooKeeper(connectString, timeoutMillis, watcher, false, selector, configuration)))
                 .build();
         curator.getConnectionStateListenable().addListener((_, state) -> {
             storeReplaced = false;

@@ -114,6 +114,28 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
         });
     }
 
+    /** Returns the format level that a session needs to create a child of {@code path}, or 0. */
+    public int readCreationLevel(String path) {
+        return session.sendIdempotent(client ->
+                client.exists(path, false) == null ? 0 : LevelPermissions.parseLevel(client.getACL(path, new Stat())));
+    }
+
+    /** Raises {@link #readCreationLevel} of an existing entry. Returns false if it is at least {@code level} already. */
+    public boolean raiseCreationLevel(String path, int level) {
+        return session.sendIdempotent(client -> {
+            Stat stat = new Stat();
+            while (LevelPermissions.parseLevel(client.getACL(path, stat)) < level) {
+                try {
+                    client.setACL(path, LevelPermissions.createAcl(level), stat.getAversion());
+                    return true;
+                } catch (KeeperException.BadVersionException _) {
+                    // Another coordinator has changed the level meanwhile.
+                }
+            }
+            return false;
+        });
+    }
+
     @Override
     public Map<String, VersionedValue> readValues(List<String> paths) {
         List<OpResult> results = session.sendIdempotent(client -> client.multi(Lists.transform(paths, Op::getData)));

@@ -25,7 +25,7 @@ public final class NodeRegistration implements Subscription {
     static final String NODES_PATH = "/nodes";
 
     /** An entry outlives its process by one session timeout and a few ticks. */
-    private static final int EXPIRY_TIMEOUT_COUNT = 3;
+    static final int EXPIRY_TIMEOUT_COUNT = 3;
 
     private final ZooKeeperStore store;
     private final NodeInfo node;

@@ -130,11 +130,6 @@ public final class GrpcRemoteFiles implements RemoteFiles {
 
     /** See {@link WorkerReplicatedFiles#writeUnreferencedFile}. */
     void putUnreferencedFile(NodeInfo node, FileInfo file, byte[] data) {
-        if (node.formatLevel() == 0) {
-            // During a rolling upgrade, the node lacks the method.
-            var _ = putFile(node, file, List.of(data), 0, true);
-            return;
-        }
         FileBlock block = FileBlocks.wrapBytes(data, 0, data.length).toBuilder()
                 .setName(file.name())
                 .build();

@@ -94,12 +94,6 @@ public interface JobService {
     /** Returns whether a coordinator of an earlier version, whose files can have other bytes, may have sent a completed job's result. */
     boolean mayHaveEarlierEncoding(String jobId);
 
-    /** Returns once no coordinator of an earlier version can start to send a completed job's result, even one that is down now. */
-    void excludeOutdatedCoordinators(String jobId);
-
-    /** Returns whether {@link #excludeOutdatedCoordinators} has taken effect. It may miss a recent call on another coordinator. */
-    boolean excludesOutdatedCoordinators(String jobId);
-
     /**
      * Has the workers that hold a range of the result's rows encode it as Parquet, and returns the row groups in order. Throws a
      * retryable exception, also from the iterator, if they cannot.

@@ -155,11 +155,6 @@ final class PeerClient {
             return () ->
                     frames.hasNext() ? decoder.readFrame(frames.next().getData().newInput()) : null;
         }
-        if (firstRow > 0 && !header.getSupportsRanges()) {
-            throw new SkyshardException(
-                    ErrorCode.UNAVAILABLE,
-                    "coordinator " + peer.id() + " runs a version that cannot forward a range of rows");
-        }
         BlockingClientCall<?, ResultFrame> call = createStub(peer, PriorityClass.BULK)
                 .readResult(header.getHandle().toBuilder()
                         .setFirstRow(firstRow)

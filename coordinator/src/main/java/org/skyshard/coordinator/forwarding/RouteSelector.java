@@ -147,7 +147,8 @@ final class RouteSelector {
         if (!hasSeveralWorkers(silentWorkers)) {
             return List.of();
         }
-        // A peer is asked after SUSPICION_DELAY, so this timeout expires with the silence timeout and delays no detection.
+        // A peer is asked after SUSPICION_DELAY, so this timeout expires with the silence timeout and delays no
+        // detection.
         Duration timeout = getSilenceTimeout().minus(SUSPICION_DELAY);
         return silentWorkers.stream()
                 .filter(worker -> links.hasFailedLink(worker.id(), timeout))

@@ -175,16 +175,6 @@ record JobManager(
     }
 
     @Override
-    public void excludeOutdatedCoordinators(String jobId) {
-        results.excludeOutdatedCoordinators(jobId);
-    }
-
-    @Override
-    public boolean excludesOutdatedCoordinators(String jobId) {
-        return results.excludesOutdatedCoordinators(jobId);
-    }
-
-    @Override
     public Iterator<MeasuredRowGroup> measureRowGroups(
             String jobId, long firstRow, long rowCount, int segmentBytes, long sectionRowCount) {
         return results.measureRowGroups(jobId, firstRow, rowCount, segmentBytes, sectionRowCount);

@@ -7,12 +7,9 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cluster.membership.FormatLevel;
-import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.PinnedVersions;
-import org.skyshard.coordinator.job.store.ColumnFormats;
 import org.skyshard.coordinator.job.store.JobLease;
 import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.StoredTables;
@@ -74,7 +71,6 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
             QueryMemory memory,
             JobUploads uploads,
             SlotReservation reservation) {
-        ColumnFormats.checkColumns(storage.membership(), query.columns());
         this.reservation = reservation;
         this.memory = memory;
         this.uploads = uploads;
@@ -232,11 +228,8 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         long expandedByteCount = output.estimateExpandedByteCount();
         boolean prefersFile = tableChange != null || !storage.store().hasQuota(query.user());
         Payload result = storage.files().writeResult(lease.key().getId(), stored, prefersFile);
-        boolean hasOutdatedCoordinator = storage.membership().listRecentNodesBelow(FormatLevel.VERSION_0_5_0).stream()
-                .anyMatch(node -> node.role() == NodeRole.COORDINATOR);
         Consumer<JobRecord.Builder> completion = record -> record.setPhase(JobRecord.Phase.COMPLETED)
-                .setResultEncodingVersion(hasOutdatedCoordinator ? 0 : RowGroupMeasurer.ENCODING_VERSION)
-                .setExcludesOutdatedCoordinators(!hasOutdatedCoordinator && tableChange == null)
+                .setResultEncodingVersion(RowGroupMeasurer.ENCODING_VERSION)
                 .setEndTime(storage.clock().getMillis())
                 .setOutcomeTime(record.getRetainsOutcome() ? storage.clock().estimateLatestMillis() : 0)
                 .setResult(result)

@@ -14,7 +14,6 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.coordinator.api.JobPolicy;
 import org.skyshard.coordinator.api.JobSubmission;
-import org.skyshard.coordinator.job.store.ColumnFormats;
 import org.skyshard.coordinator.job.store.IdempotencyKeys;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobIds;
@@ -119,8 +118,6 @@ record JobSubmitter(
     private JobRecord createJob(JobSubmission submission, JobRecord.Builder builder) {
         Map<String, String> parameters = submission.parameters();
         List<AttachedTable> uploads = submission.uploads();
-        uploads.forEach(
-                upload -> ColumnFormats.checkColumns(membership, upload.schema().columns()));
         boolean start = submission.mode() != JobSubmission.Mode.PENDING;
         long destructionMillis = retention.limitDestructionTime(submission.destructionTime());
         long millis = clock.getMillis();

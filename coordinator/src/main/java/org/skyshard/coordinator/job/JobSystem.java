@@ -9,13 +9,11 @@ import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.file.ReplicatedFiles;
 import org.skyshard.cluster.file.WholeFileAccess;
-import org.skyshard.cluster.membership.FormatLevel;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
-import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcServer;
@@ -94,11 +92,7 @@ public final class JobSystem implements AutoCloseable {
         this.membership = membership;
         this.server = server;
         this.metadataStore = metadataStore;
-        UsageLedger usageLedger = new UsageLedger(
-                metadataStore,
-                store,
-                () -> membership.listRecentNodesBelow(FormatLevel.VERSION_0_4_0).stream()
-                        .anyMatch(node -> node.role() == NodeRole.COORDINATOR));
+        UsageLedger usageLedger = new UsageLedger(metadataStore, store);
         this.usageMerging = new BackgroundTask("usage merge", USAGE_MERGE_INTERVAL, usageLedger::mergeChanges);
         ByteQuotas byteQuotas = new ByteQuotas(usageLedger);
         PersonalTables tables =

@@ -47,18 +47,6 @@ record ResultReader(JobStore store, JobFiles files, Membership membership, RpcCh
         return store.getRecentRecord(jobId).getResultEncodingVersion() != RowGroupMeasurer.ENCODING_VERSION;
     }
 
-    boolean excludesOutdatedCoordinators(String jobId) {
-        return store.getRecentRecord(jobId).getExcludesOutdatedCoordinators();
-    }
-
-    /** The result of a job that holds a table is that table, which queries on every coordinator read. */
-    void excludeOutdatedCoordinators(String jobId) {
-        JobRecord recent = store.getRecentRecord(jobId);
-        if (!recent.getExcludesOutdatedCoordinators() && !TableDirectory.holdsTable(recent)) {
-            var _ = store.updateCurrentRecord(jobId, record -> record.setExcludesOutdatedCoordinators(true));
-        }
-    }
-
     Iterator<MeasuredRowGroup> measureRowGroups(
             String jobId, long firstRow, long rowCount, int segmentBytes, long sectionRowCount) {
         return new SectionRequests(membership, channels, files.readResult(store.getCurrentRecord(jobId)), segmentBytes)

@@ -28,7 +28,6 @@ import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileReference;
 import org.skyshard.cluster.file.RepairOutcome;
 import org.skyshard.cluster.file.ReplicaState;
-import org.skyshard.cluster.membership.FormatLevel;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.NodeRole;
@@ -220,9 +219,7 @@ final class ResultWriter implements AutoCloseable {
     private List<PendingPart> startPacking(List<Partial> partials, long excessRowCount, @Nullable Stage stage)
             throws InterruptedException {
         List<List<Partial>> groups = PackingPlan.groupPartials(partials);
-        if (groups.isEmpty()
-                || stage == null
-                || !membership.listRecentNodesBelow(FormatLevel.VERSION_0_4_0).isEmpty()) {
+        if (groups.isEmpty() || stage == null) {
             return packPartials(partials, excessRowCount);
         }
         List<PendingPart> parts = new ArrayList<>();

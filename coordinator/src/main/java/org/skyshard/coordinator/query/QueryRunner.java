@@ -12,7 +12,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.PollingScheduler;
-import org.skyshard.cluster.membership.FormatLevel;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
@@ -357,10 +356,7 @@ public final class QueryRunner {
                     interactive,
                     query.user(),
                     health.getLocalNode().getProcessName(),
-                    registration.isJob()
-                            && membership
-                                    .listRecentNodesBelow(FormatLevel.VERSION_0_4_0)
-                                    .isEmpty());
+                    registration.isJob());
             QueryExecution execution = new QueryExecution(
                     specification,
                     interactive ? settings.withHedgeDelay(Duration.ofNanos(hedgeNanos)) : getScanSettings(query),

@@ -87,8 +87,7 @@ class ForwardingEvidenceTest {
 
     @Test
     void letsWorkersThatHaveAnsweredAPeerAnswerThisCoordinatorToo() {
-        assertThat(measureTimeFromReportToForwarding(first, remote))
-                .isGreaterThanOrEqualTo(LINK_TIMEOUT);
+        assertThat(measureTimeFromReportToForwarding(first, remote)).isGreaterThanOrEqualTo(LINK_TIMEOUT);
     }
 
     @Test

@@ -34,7 +34,7 @@ class ByteQuotasTest {
     });
 
     private final JobStore store = new JobStore(metadata, null, null);
-    private final UsageLedger usageLedger = new UsageLedger(metadata, store, () -> false);
+    private final UsageLedger usageLedger = new UsageLedger(metadata, store);
     private final JobLease olderJob = createJob(1);
     private final JobLease newerJob = createJob(2);
 

@@ -24,8 +24,7 @@ class UsageLedgerTest {
     private final SimulatedMetadataStore metadata = new SimulatedMetadataStore(new Random(2));
     private final JobStore store = new JobStore(metadata, null, null);
     private final Map<String, JobRecord> expectedJobs = new LinkedHashMap<>();
-    private volatile boolean hasOutdatedCoordinator;
-    private final UsageLedger ledger = new UsageLedger(metadata, store, () -> hasOutdatedCoordinator);
+    private final UsageLedger ledger = new UsageLedger(metadata, store);
 
     private JobRecord createRecord() {
         JobRecord record = JobRecord.newBuilder()
@@ -84,12 +83,11 @@ class UsageLedgerTest {
     }
 
     @Test
-    void matchesTheRecordsAcrossMergesAndUpgrades() {
+    void matchesTheRecordsAcrossMergesAfterAnUpgrade() {
+        for (int index = 0; index < 30; index++) {
+            createUncountedJob();
+        }
         for (int step = 0; step < 600; step++) {
-            hasOutdatedCoordinator = step % 100 < 10;
-            if (step % 100 < 5) {
-                createUncountedJob();
-            }
             changeRandomJob();
             checkUsage();
             if (random.nextInt(8) == 0) {
@@ -125,7 +123,7 @@ class UsageLedgerTest {
             ledger.mergeChanges();
         }
         metadata.readCount = 0;
-        assertThat(new UsageLedger(metadata, new JobStore(metadata, null, null), () -> false)
+        assertThat(new UsageLedger(metadata, new JobStore(metadata, null, null))
                         .readTotals("user")
                         .jobCount())
                 .isEqualTo(200);

@@ -7,11 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.stream.Stream;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -36,7 +34,6 @@ public final class FakeNodes implements Membership, AutoCloseable {
     private final Map<String, NodeInfo> nodes = new ConcurrentSkipListMap<>();
     private final Map<NodeInfo, RpcServer> servers = new HashMap<>();
     private final Map<NodeInfo, CompletableFuture<Void>> resumptions = new ConcurrentHashMap<>();
-    private final Set<NodeInfo> expiredNodes = ConcurrentHashMap.newKeySet();
 
     /** Registers a new incarnation of {@code nodeId}. The connections of an earlier one stay open. */
     public NodeInfo startNode(String nodeId, NodeRole role, BindableService... services) {
@@ -59,27 +56,6 @@ public final class FakeNodes implements Membership, AutoCloseable {
         servers.put(node, server);
         nodes.put(nodeId, node);
         return node;
-    }
-
-    /** Registers a coordinator of format level 0, without a server. */
-    public void registerOutdatedNode(String nodeId) {
-        nodes.put(
-                nodeId,
-                NodeInfo.fromMessage(localNode.toMessage().toBuilder()
-                        .setId(nodeId)
-                        .clearFormatLevel()
-                        .build()));
-    }
-
-    /** Ends the registration of an outdated node without a planned shutdown, as a pause does. */
-    public void expireOutdatedNode(String nodeId) {
-        expiredNodes.add(nodes.remove(nodeId));
-    }
-
-    @Override
-    public List<NodeInfo> listRecentOutdatedNodes() {
-        return Stream.concat(listOutdatedNodes().stream(), expiredNodes.stream())
-                .toList();
     }
 
     /** The node stays registered. */

@@ -8,10 +8,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.skyshard.cluster.membership.FormatLevel;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
-import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.release.ReleaseState;
@@ -142,13 +140,6 @@ public final class ClusterBackend implements TapBackend {
         return Stream.concat(
                         listNodes().stream().map(NodeInfo::id),
                         catalog.getReplicationReport().getWorkersList().stream().map(worker -> worker.getId()))
-                .toList();
-    }
-
-    @Override
-    public List<NodeInfo> listOutdatedCoordinators() {
-        return membership.listUnstoppedNodesBelow(FormatLevel.VERSION_0_5_0).stream()
-                .filter(node -> node.role() == NodeRole.COORDINATOR)
                 .toList();
     }
 

@@ -48,9 +48,6 @@ public interface TapBackend {
     /** Returns the live coordinators and workers. */
     List<NodeInfo> listNodes();
 
-    /** Returns the coordinators of an earlier result encoding that are registered, or may only be paused. */
-    List<NodeInfo> listOutdatedCoordinators();
-
     /** Returns the reasons why this coordinator cannot serve queries; empty if it can. */
     List<String> findReadinessProblems();
 }

@@ -23,25 +23,9 @@ final class ResultIdentity {
 
     private ResultIdentity() {}
 
-    static boolean isStable(ResultFormat format) {
-        return STABLE_FORMATS.contains(format);
-    }
-
-    /** Returns the query string with which a URL denotes one byte sequence. A relayed file does not have this version's encoding. */
-    static String formatParameters(long endMillis, boolean isRelayed) {
-        return "RESULT_ID=" + endMillis + (isRelayed ? "" : "&ENCODING=" + ENCODING);
-    }
-
-    /** Returns true if the request names this version's bytes, or is from a client that compares the tags of its segments. */
-    static boolean selectsOwnEncoding(HttpCall call, ResultFile file) {
-        return ENCODING.equals(call.getParameters().getValue("ENCODING"))
-                || comparesEntityTags(call)
-                || listsEntityTag(call, file.formatEntityTag());
-    }
-
-    /** Returns true if the request is from the {@code skyshard} command. */
-    static boolean comparesEntityTags(HttpCall call) {
-        return call.getParameters().getValue("LINKS") != null;
+    /** Returns the query string with which a URL denotes one byte sequence. */
+    static String formatParameters(long endMillis) {
+        return "RESULT_ID=" + endMillis + "&ENCODING=" + ENCODING;
     }
 
     /** Evaluates the header as RFC 9110, section 13.1.1 does. If its condition is false, sends 412 and returns false. */
@@ -56,7 +40,7 @@ final class ResultIdentity {
     }
 
     /** Throws CONFLICT if the request names another file, or is for a piece of a file that it does not identify and that may have changed. */
-    static void checkRequest(HttpCall call, ResultFile file, JobService jobs, boolean isRelayed) {
+    static void checkRequest(HttpCall call, ResultFile file, JobService jobs) {
         String resultId = call.getParameters().getValue("RESULT_ID");
         if (resultId != null && !resultId.equals(Long.toString(file.endMillis()))) {
             throw new SkyshardException(
@@ -72,14 +56,13 @@ final class ResultIdentity {
         if ((isUnconditionalRange || file.part().count() > 1)
                 && resultId == null
                 && jobs.mayHaveEarlierResult(file.jobId())) {
-            throw createConflict(file, isRelayed, "may have run again after a recovery of the metadata");
+            throw createConflict(file, "may have run again after a recovery of the metadata");
         }
         String encoding = call.getParameters().getValue("ENCODING");
         if (isUnconditionalRange
-                && !isRelayed
-                && !isStable(file.format())
+                && !STABLE_FORMATS.contains(file.format())
                 && (encoding == null ? jobs.mayHaveEarlierEncoding(file.jobId()) : !encoding.equals(ENCODING))) {
-            throw createConflict(file, false, "may have had a file with other bytes before the cluster's upgrade");
+            throw createConflict(file, "may have had a file with other bytes before the cluster's upgrade");
         }
     }
 
@@ -89,10 +72,10 @@ final class ResultIdentity {
                 && Splitter.on(',').trimResults().splitToList(header).contains(entityTag);
     }
 
-    private static SkyshardException createConflict(ResultFile file, boolean isRelayed, String cause) {
+    private static SkyshardException createConflict(ResultFile file, String cause) {
         return new SkyshardException(
                 ErrorCode.CONFLICT,
                 "job " + file.jobId() + " " + cause + "; delete what you have fetched and restart the download, with "
-                        + formatParameters(file.endMillis(), isRelayed) + " in the URL");
+                        + formatParameters(file.endMillis()) + " in the URL");
     }
 }

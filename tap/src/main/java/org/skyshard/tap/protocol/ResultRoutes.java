@@ -38,10 +38,8 @@ public final class ResultRoutes implements Routes {
     private final TapBackend backend;
     private final ProtocolContext context;
     private final JobAccess jobs;
-    private final DownloadRelay relay;
 
-    public ResultRoutes(TapBackend backend, ProtocolContext context, DownloadRelay relay) {
-        this.relay = relay;
+    public ResultRoutes(TapBackend backend, ProtocolContext context) {
         this.backend = backend;
         this.context = context;
         jobs = new JobAccess(backend.getJobService());
@@ -86,19 +84,10 @@ public final class ResultRoutes implements Routes {
     }
 
     private void sendFile(HttpCall call, QueryEvent event, String baseName, ResultFile file) throws IOException {
-        if (!ResultIdentity.selectsOwnEncoding(call, file) && relay.isRequired(file.jobId(), file.format())) {
-            ResultIdentity.checkRequest(call, file, backend.getJobService(), true);
-            if (relay.tryRelay(call, file)) {
-                return;
-            }
-        }
         if (!ResultIdentity.checkIfMatch(call, file.formatEntityTag())) {
             return;
         }
-        ResultIdentity.checkRequest(call, file, backend.getJobService(), false);
-        if (!ResultIdentity.isStable(file.format()) && !ResultIdentity.comparesEntityTags(call)) {
-            backend.getJobService().excludeOutdatedCoordinators(file.jobId());
-        }
+        ResultIdentity.checkRequest(call, file, backend.getJobService());
         call.setHeader(
                 "Content-Disposition",
                 "attachment; filename=\"" + baseName + "." + file.format().getFileExtension() + "\"");
@@ -154,11 +143,11 @@ public final class ResultRoutes implements Routes {
     private void sendPartList(HttpCall call) throws IOException {
         JobStatus job = getCompletedJob(call);
         ResultFormat format = selectFormat(call, ResultFormat.PARQUET);
-        String query = "?" + ResultIdentity.formatParameters(getEndMillis(job), relay.isRequired(job.id(), format))
+        String query = "?" + ResultIdentity.formatParameters(getEndMillis(job))
                 + (ResultFormat.findByExtension(format.getFileExtension()).orElseThrow() == format
                         ? ""
                         : "&RESPONSEFORMAT=" + URLEncoder.encode(format.getMediaType(), StandardCharsets.UTF_8));
-        List<String> baseUrls = listBaseUrls(call, job);
+        List<String> baseUrls = listBaseUrls(call);
         int partCount = format == ResultFormat.PARQUET
                         && Boolean.parseBoolean(call.getParameters().getValue("LINKS"))
                         && backend.findLinkIssuer().isPresent()
@@ -185,12 +174,8 @@ public final class ResultRoutes implements Routes {
     }
 
     /** A client that did not use a coordinator's own URL is behind a proxy or a tunnel, and may reach no other. */
-    private List<String> listBaseUrls(HttpCall call, JobStatus job) {
-        List<NodeInfo> excludedNodes = backend.getJobService().excludesOutdatedCoordinators(job.id())
-                ? backend.listOutdatedCoordinators()
-                : List.of();
+    private List<String> listBaseUrls(HttpCall call) {
         List<String> urls = new ArrayList<>(backend.listNodes().stream()
-                .filter(node -> !excludedNodes.contains(node))
                 .map(NodeInfo::url)
                 .filter(url -> !url.isEmpty())
                 .toList());

@@ -7,10 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
-import java.security.KeyStoreException;
-import java.security.cert.X509Certificate;
-import java.util.List;
-import java.util.stream.Stream;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -20,17 +16,6 @@ public record TlsSettings(String certificateFile, String privateKeyFile) {
     public TlsSettings {
         if (certificateFile == null || privateKeyFile == null) {
             throw new SkyshardException(ErrorCode.INVALID_INPUT, "tls needs certificate_file and private_key_file");
-        }
-    }
-
-    /** Returns the certificates of {@code certificateFile}, starting with the server's. */
-    public List<X509Certificate> readCertificateChain(Path baseDirectory) {
-        try {
-            return Stream.of(createContextFactory(baseDirectory).getKeyStore().getCertificateChain("server"))
-                    .map(X509Certificate.class::cast)
-                    .toList();
-        } catch (KeyStoreException e) {
-            throw SkyshardException.classify(e);
         }
     }
 

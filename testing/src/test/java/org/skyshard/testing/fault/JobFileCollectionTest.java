@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -20,7 +19,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,8 +32,6 @@ import org.skyshard.common.client.TapQuery;
 import org.skyshard.coordinator.job.store.JobIds;
 import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.StoreGeneration;
-import org.skyshard.coordinator.protocol.JobRecord;
-import org.skyshard.coordinator.protocol.JobResult;
 import org.skyshard.testing.ProcessCluster;
 
 /** Places files on a worker that no coordinator knows of, as a hedged write does whose coordinator stops. */
@@ -306,39 +302,6 @@ class JobFileCollectionTest {
                         && !NodeDisks.listFiles(markerDirectory).isEmpty());
         cluster.killNodes("worker-0");
         checkExtension(jobId, Duration.ofDays(2));
-    }
-
-    /** WRONG39: versions before 0.5.0 read only the field {@code result} of a stored record, and have other bytes for its files. */
-    @Test
-    void storesAResultThatOutdatedCoordinatorsCannotReadBeforeSendingItsOwnBytes() throws Exception {
-        cluster = ProcessCluster.startCluster(directory, 1, 1, 1, Map.of());
-        String jobId = completeJob();
-        try (ZooKeeperStore metadata =
-                        new ZooKeeperStore(cluster.getMetadataAddresses(), Duration.ofSeconds(30), null);
-                HttpClient client = HttpClient.newHttpClient()) {
-            ThrowingCallable outdatedRead =
-                    () -> JobResult.parseFrom(JobRecord.parseFrom(metadata.getValue(JobIds.getRecordPath(jobId))
-                                    .orElseThrow()
-                                    .data())
-                            .getResult()
-                            .getInline());
-            assertThat(catchThrowable(outdatedRead)).isInstanceOf(InvalidProtocolBufferException.class);
-
-            var _ = new JobStore(metadata, null, null)
-                    .updateRecord(
-                            jobId,
-                            record -> record.clearExcludesOutdatedCoordinators().clearResultEncodingVersion());
-            cluster.stopNodes("coordinator-0");
-            runCommand("cluster", "start");
-            for (String format : List.of("csv", "fits")) {
-                assertThat(catchThrowable(outdatedRead)).isNull();
-                URI uri = URI.create(cluster.getUrl(0) + "/tap/async/" + jobId + "/results/result?FORMAT=" + format);
-                assertThat(client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.discarding())
-                                .statusCode())
-                        .isEqualTo(200);
-            }
-            assertThat(catchThrowable(outdatedRead)).isInstanceOf(InvalidProtocolBufferException.class);
-        }
     }
 
     private static void endFileRetention(JobStore store, String jobId) {

@@ -1,7 +1,6 @@
 package org.skyshard.coordinator.job.store;
 
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +23,6 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.PinnedVersions;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobUsageChange;
-import org.skyshard.coordinator.protocol.Payload;
 
 /**
  * Job records in the metadata store. Each change is a compare-and-set that updates, in the same commit, the two things
@@ -40,13 +38,6 @@ public final class JobStore {
     static final String OWNERS_ROOT = "/job-owners";
     public static final int MAXIMUM_ATTEMPT_COUNT = 30;
     private static final String FORMER_UNIT_COUNTER = "units";
-
-    /**
-     * An invalid JobResult. An earlier version fails each read of the result, and neither repairs nor collects the job's files. Unlike
-     * with a higher format version, it can still report, list and delete the job.
-     */
-    private static final Payload UNREADABLE_RESULT =
-            Payload.newBuilder().setInline(ByteString.copyFrom(new byte[1])).build();
 
     /** After a commit with an unknown outcome, a new record does not exist, and its key is free. */
     public static final class MissingRecordException extends SkyshardException {
@@ -157,7 +148,7 @@ public final class JobStore {
         for (int attempt = 1; ; attempt++) {
             List<MetadataOperation> operations =
                     getDerivedOperations(JobRecord.getDefaultInstance(), record, 0, attempt > 1);
-            operations.add(new MetadataOperation.Create(JobIds.getRecordPath(record.getId()), serializeRecord(record)));
+            operations.add(new MetadataOperation.Create(JobIds.getRecordPath(record.getId()), record.toByteArray()));
             try {
                 commitRecord(new VersionedRecord(record, 0), operations);
                 return;
@@ -326,7 +317,7 @@ public final class JobStore {
             operations.add(tables.createUpdate(tombstone));
         }
         operations.add(
-                new MetadataOperation.Update(JobIds.getRecordPath(id), serializeRecord(tombstone), current.version()));
+                new MetadataOperation.Update(JobIds.getRecordPath(id), tombstone.toByteArray(), current.version()));
         return operations;
     }
 
@@ -356,8 +347,8 @@ public final class JobStore {
                 operations.add(tables.createUpdate(updated));
             }
             operations.addAll(otherOperations.get());
-            operations.add(new MetadataOperation.Update(
-                    JobIds.getRecordPath(id), serializeRecord(updated), current.version()));
+            operations.add(
+                    new MetadataOperation.Update(JobIds.getRecordPath(id), updated.toByteArray(), current.version()));
             try {
                 commitRecord(new VersionedRecord(updated, current.version() + 1), operations);
                 quotas.recordGrowth(
@@ -482,16 +473,7 @@ public final class JobStore {
         return found;
     }
 
-    private static byte[] serializeRecord(JobRecord record) {
-        return record.getExcludesOutdatedCoordinators() && record.hasResult()
-                ? record.toBuilder()
-                        .setRestrictedResult(record.getResult())
-                        .setResult(UNREADABLE_RESULT)
-                        .build()
-                        .toByteArray()
-                : record.toByteArray();
-    }
-
+    /** Version 0.5.0 stored most results in another field, to hide them from earlier coordinators. */
     private static JobRecord restoreResult(JobRecord stored) {
         return stored.hasRestrictedResult()
                 ? stored.toBuilder()

@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
 import org.skyshard.cluster.metadata.CommitConflictException;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.MetadataStore;
@@ -35,7 +34,7 @@ public final class UsageLedger {
     private static final int CHANGES_PER_MERGE = 500;
     private static final Duration RECOUNT_TIMEOUT = Duration.ofMinutes(5);
 
-    /** Corrects the totals after a coordinator of version 0.3.0, which records no changes, has run unnoticed. */
+    /** Corrects the totals if a record was ever written without its change. */
     private static final Duration RECOUNT_INTERVAL = Duration.ofDays(1);
 
     /** {@code changes} are in the order of their record versions. */
@@ -43,18 +42,15 @@ public final class UsageLedger {
 
     private final MetadataStore metadata;
     private final JobStore store;
-    private final BooleanSupplier hasOutdatedCoordinator;
     private final Map<String, CompletableFuture<UserUsage>> recountsByUser = new ConcurrentHashMap<>();
     private final LoadingCache<String, SharedRead<UserUsage>> readsByUser = Caffeine.newBuilder()
             .executor(Runnable::run)
             .weakValues()
             .build(user -> new SharedRead<>(() -> fetchUsage(user)));
 
-    /** While {@code hasOutdatedCoordinator} is true, the stored totals are incomplete, and each answer reads the user's records. */
-    public UsageLedger(MetadataStore metadata, JobStore store, BooleanSupplier hasOutdatedCoordinator) {
+    public UsageLedger(MetadataStore metadata, JobStore store) {
         this.metadata = metadata;
         this.store = store;
-        this.hasOutdatedCoordinator = hasOutdatedCoordinator;
     }
 
     public StoredJobTotals readTotals(String user) {
@@ -71,7 +67,7 @@ public final class UsageLedger {
     private UserUsage fetchUsage(String user) {
         store.awaitWriteBarrier();
         Snapshot snapshot = readSnapshot(user);
-        if (snapshot.base().getCountTime() == 0 || hasOutdatedCoordinator.getAsBoolean()) {
+        if (snapshot.base().getCountTime() == 0) {
             return recountJobs(user);
         }
         startRecountIfDue(user, snapshot.base());
@@ -106,9 +102,7 @@ public final class UsageLedger {
             if (isRecounting(base) || recountsByUser.containsKey(user)) {
                 return false;
             }
-            base = base.getCountTime() == 0 || hasOutdatedCoordinator.getAsBoolean()
-                    ? UserUsage.getDefaultInstance()
-                    : UsageChanges.applyChanges(base, changes);
+            base = base.getCountTime() == 0 ? UserUsage.getDefaultInstance() : UsageChanges.applyChanges(base, changes);
             if (!tryReplaceBase(user, version, base, changes)) {
                 return false;
             }
@@ -129,25 +123,20 @@ public final class UsageLedger {
 
     /** A count that fails is repeated after {@link #RECOUNT_TIMEOUT}. */
     private void startRecountIfDue(String user, UserUsage base) {
-        if (!isWithin(base.getCountTime(), RECOUNT_INTERVAL)
-                && !isRecounting(base)
-                && !hasOutdatedCoordinator.getAsBoolean()) {
+        if (!isWithin(base.getCountTime(), RECOUNT_INTERVAL) && !isRecounting(base)) {
             CompletableFuture<UserUsage> recount = recountsByUser.computeIfAbsent(
                     user, _ -> CompletableFuture.supplyAsync(() -> recountJobs(user), Thread::startVirtualThread));
             var _ = recount.whenComplete((_, _) -> recountsByUser.remove(user, recount));
         }
     }
 
-    /** Returns the totals of the records. They become the base if no merge intervenes, and if every coordinator records its changes. */
+    /** Returns the totals of the records. They become the base if no merge intervenes. */
     private UserUsage recountJobs(String user) {
-        boolean isComplete = !hasOutdatedCoordinator.getAsBoolean();
         Snapshot initial = readSnapshot(user);
-        UserUsage marked = isComplete
-                ? initial.base().toBuilder()
-                        .setRecountStartTime(System.currentTimeMillis())
-                        .build()
-                : UserUsage.getDefaultInstance();
-        if (isComplete ? !isRecounting(initial.base()) : !marked.equals(initial.base())) {
+        if (!isRecounting(initial.base())) {
+            UserUsage marked = initial.base().toBuilder()
+                    .setRecountStartTime(System.currentTimeMillis())
+                    .build();
             var _ = tryReplaceBase(user, initial.version(), marked, List.of());
         }
         Optional<Integer> version = readSnapshot(user).version();
@@ -161,9 +150,7 @@ public final class UsageLedger {
         UserUsage base = UsageChanges.computeBase(records, changes).toBuilder()
                 .setCountTime(System.currentTimeMillis())
                 .build();
-        if (isComplete && !hasOutdatedCoordinator.getAsBoolean()) {
-            var _ = tryReplaceBase(user, version, base, List.of());
-        }
+        var _ = tryReplaceBase(user, version, base, List.of());
         return UsageChanges.applyChanges(base, changes);
     }
 
