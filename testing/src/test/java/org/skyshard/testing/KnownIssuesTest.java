@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -45,11 +46,18 @@ class KnownIssuesTest {
     void countsOverAnInequalityWithoutEnumeratingThePairs() throws IOException {
         startCluster(1, Map.of("query.sync_time_limit", "2m"));
         generateRelease(30_000);
-        long rowCount = fetchCount("SELECT COUNT(*) FROM detection");
+        long rowCount = 0;
+        long expectedCount = 0;
+        for (List<String> group : client.fetchRows("SELECT COUNT(*) FROM detection GROUP BY mjd ORDER BY mjd")) {
+            expectedCount += rowCount * Long.parseLong(group.getFirst());
+            rowCount += Long.parseLong(group.getFirst());
+        }
         String sql = "SELECT COUNT(*) FROM detection AS a JOIN detection AS b ON a.mjd %s b.mjd";
 
-        assertThat(fetchCount(sql.formatted("<")) + fetchCount(sql.formatted(">=")))
-                .isEqualTo(rowCount * rowCount);
+        assertThat(client.fetchRows("EXPLAIN " + sql.formatted("<")))
+                .noneMatch(line -> line.getFirst().contains("Join"));
+        assertThat(fetchCount(sql.formatted("<"))).isEqualTo(expectedCount);
+        assertThat(fetchCount(sql.formatted(">="))).isEqualTo(rowCount * rowCount - expectedCount);
     }
 
     /** The query has about 10^11 pairs, and its candidates exceed the size that the workers index. */

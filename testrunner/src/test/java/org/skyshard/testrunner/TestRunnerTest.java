@@ -64,7 +64,8 @@ class TestRunnerTest {
 
     @Test
     void acceptsAFastRunThatOmitsAllTestsOfOneModule() throws Exception {
-        Path otherModule = Files.createDirectories(directory.resolve("other/target")).getParent();
+        Path otherModule =
+                Files.createDirectories(directory.resolve("other/target")).getParent();
         Files.writeString(otherModule.resolve("target/test-class-path.txt"), "");
         Shard omitted = new Shard(otherModule, ProcessOnly.class.getName(), 0, 1, 0);
         Shard passing = new Shard(directory, Passing.class.getName(), 0, 1, 0);
@@ -85,6 +86,7 @@ class TestRunnerTest {
     void runsShutdownHooksAtTheTimeout() throws Exception {
         for (int seconds = 2; !Files.exists(directory.resolve("started")); seconds *= 2) {
             assertThat(runClass("Blocking", 1, Duration.ofSeconds(seconds))).isFalse();
+            assertThat(getOutput()).contains("exceeded the timeout of " + seconds + " s");
         }
         assertThat(directory.resolve("stopped")).exists();
     }
