@@ -117,7 +117,7 @@ final class FakeBackend implements TapBackend, QueryService {
             } finally {
                 blockedCount.decrementAndGet();
             }
-        } else if (request.sql().equals("upload")) {
+        } else if (request.sql().strip().equals("upload")) {
             AttachedTable table = request.uploads().getLast();
             return new FakeResult(table.schema().columns(), table.batches());
         } else if (request.sql().equals("unavailable")) {

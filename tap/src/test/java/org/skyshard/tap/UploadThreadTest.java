@@ -26,7 +26,7 @@ class UploadThreadTest extends ServerFixture {
     void accessesTheFilesOfARequestOnlyOnPlatformThreads(
             boolean isChunked, boolean isValidQuery, @TempDir Path outputDirectory) throws Exception {
         startServer(null);
-        String query = isValidQuery ? "upload" : "x".repeat(20_000);
+        String query = isValidQuery ? "upload" + " ".repeat(20_000) : "x".repeat(20_000);
         String part = "--b\r\nContent-Disposition: form-data; name=\"%s\"\r\n\r\n%s\r\n";
         byte[] body = (part.formatted("QUERY", query)
                         + part.formatted("UPLOAD", "a,param:file")

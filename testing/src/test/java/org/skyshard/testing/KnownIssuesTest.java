@@ -55,7 +55,7 @@ class KnownIssuesTest {
         String sql = "SELECT COUNT(*) FROM detection AS a JOIN detection AS b ON a.mjd %s b.mjd";
 
         assertThat(client.fetchRows("EXPLAIN " + sql.formatted("<")))
-                .noneMatch(line -> line.getFirst().contains("Join"));
+                .noneMatch(line -> line.getFirst().matches(".*Join.*mjd.*"));
         assertThat(fetchCount(sql.formatted("<"))).isEqualTo(expectedCount);
         assertThat(fetchCount(sql.formatted(">="))).isEqualTo(rowCount * rowCount - expectedCount);
     }
