@@ -66,7 +66,7 @@ public final class NodeDisks {
     }
 
     /** Flips three bits in about a third of the files; within the first 64 KiB in a preallocated metadata log. */
-    static void flipBits(Path directory, Random random) throws IOException {
+    public static void flipBits(Path directory, Random random) throws IOException {
         for (Path path : listFiles(directory)) {
             long length = Math.min(
                     path.toFile().length(),

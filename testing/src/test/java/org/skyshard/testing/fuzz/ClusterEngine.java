@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +18,7 @@ import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.node.Ports;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.testing.ProcessCluster;
+import org.skyshard.testing.fault.NodeDisks;
 
 /** A cluster of real processes that is loaded with {@code skyshard release load} and queried through TAP. */
 final class ClusterEngine implements FuzzEngine {
@@ -35,6 +37,7 @@ final class ClusterEngine implements FuzzEngine {
     private final CountDownLatch closing = new CountDownLatch(1);
     private final FutureTask<String> restarts = new FutureTask<>(this::restartNodesInTurn);
     private boolean restarting;
+    private boolean testsRecovery;
     private int releaseCount;
 
     /** A cluster for a long run uses the optimizing compiler, which a short one cannot amortize. */
@@ -42,8 +45,7 @@ final class ClusterEngine implements FuzzEngine {
         this(directory, shape, longRunning, 1);
     }
 
-    private ClusterEngine(Path directory, ClusterShape shape, boolean longRunning, int coordinatorCount)
-            throws IOException {
+    ClusterEngine(Path directory, ClusterShape shape, boolean longRunning, int coordinatorCount) throws IOException {
         this.directory = directory;
         this.shape = shape;
         this.coordinatorCount = coordinatorCount;
@@ -85,11 +87,36 @@ final class ClusterEngine implements FuzzEngine {
                 throw failure;
             }
             if (shape.restartsWorkers() || coordinatorCount > 1) {
-                engine.restarting = true;
-                Thread.ofPlatform().name("node restarts").start(engine.restarts);
+                engine.startRestarts();
             }
             return engine;
         };
+    }
+
+    /** From now on every query is a job, every second kill hits a coordinator, and each kill follows damage to the first worker's chunks. */
+    void startRecoveryFaults() {
+        testsRecovery = true;
+        startRestarts();
+    }
+
+    /** Returns an engine that uses this cluster, but does not stop it. */
+    FuzzEngine createView() {
+        return new FuzzEngine() {
+            @Override
+            public List<? extends List<?>> executeQuery(String sql) {
+                return ClusterEngine.this.executeQuery(sql);
+            }
+
+            @Override
+            public int getClientCount(int threadCount) {
+                return ClusterEngine.this.getClientCount(threadCount);
+            }
+        };
+    }
+
+    private void startRestarts() {
+        restarting = true;
+        Thread.ofPlatform().name("node restarts").start(restarts);
     }
 
     /** Publishes the catalog as a new current release. */
@@ -167,7 +194,7 @@ final class ClusterEngine implements FuzzEngine {
         TapQuery query = uploadSql.equals(sql) || sql.hashCode() % 2 == 0
                 ? new TapQuery(sql, "csv")
                 : new TapQuery(uploadSql, "csv").withUpload("target", directory.resolve("target.parquet"));
-        return coordinatorCount > 1 && sql.length() % FAILOVER_PERIOD == 0
+        return testsRecovery || (coordinatorCount > 1 && sql.length() % FAILOVER_PERIOD == 0)
                 ? client.executeJob(query)
                 : client.executeQuery(query);
     }
@@ -191,7 +218,12 @@ final class ClusterEngine implements FuzzEngine {
         int workerKillCount = 0;
         int coordinatorKillCount = 0;
         for (int step = 0; !closing.await(RESTART_INTERVAL_SECONDS, TimeUnit.SECONDS); step++) {
-            if (coordinatorCount > 1 && step % FAILOVER_PERIOD == 1) {
+            if (testsRecovery) {
+                NodeDisks.flipBits(
+                        cluster.getNode(workers.getFirst()).getDataDirectory().resolve("files/releases"),
+                        new Random(step));
+            }
+            if (coordinatorCount > 1 && step % (testsRecovery ? 2 : FAILOVER_PERIOD) == 1) {
                 client.restartCoordinator(coordinatorKillCount++ % coordinatorCount);
             } else if (shape.restartsWorkers()) {
                 String worker = workers.get(workerKillCount++ % workers.size());

@@ -19,4 +19,9 @@ record FuzzOptions(long firstSeed, int roundCount, int queriesPerRound, int thre
                 Integer.getInteger("fuzz.threads", 4),
                 System.getProperty("fuzz.postgres", ""));
     }
+
+    /** Returns the options of the one round that has {@code seed}. */
+    FuzzOptions selectRound(long seed) {
+        return new FuzzOptions(seed, 1, queriesPerRound, threadCount, postgresUrl);
+    }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A line of {@code thresholds.txt}: a constant of the product that selects a code path.
  *
  * @param value the Java expression that replaces the initializer, or {@link #UNCHANGED}
- * @param workload the name of the run that must reach both sides
+ * @param workloads the names of the runs that must reach both sides
  * @param comparedName the identifier that the code compares: the constant, or a variable that holds it
  * @param probe replaces the probes of the comparisons with {@code comparedName}
  */
@@ -19,7 +19,7 @@ record Threshold(
         String className,
         String constantName,
         String value,
-        String workload,
+        List<String> workloads,
         String comparedName,
         @Nullable Probe probe) {
     static final String UNCHANGED = "=";
@@ -42,11 +42,16 @@ record Threshold(
                 fields.get(0),
                 fields.get(1),
                 fields.get(2),
-                fields.get(3),
+                Splitter.on(',').splitToList(fields.get(3)),
                 fields.get(fields.size() > 4 ? 4 : 1),
                 parts.size() == 1
                         ? null
                         : new Probe(parts.get(1), parts.get(2), parts.get(3).replace("$value", fields.get(2))));
+    }
+
+    /** Returns true for a line that names an event in lower case instead of a constant. It has only a probe. */
+    boolean isEvent() {
+        return Character.isLowerCase(constantName.charAt(0));
     }
 
     String getName() {
@@ -54,6 +59,6 @@ record Threshold(
     }
 
     Threshold withOriginalValue() {
-        return new Threshold(className, constantName, UNCHANGED, workload, comparedName, probe);
+        return new Threshold(className, constantName, UNCHANGED, workloads, comparedName, probe);
     }
 }

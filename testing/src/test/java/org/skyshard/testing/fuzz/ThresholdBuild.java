@@ -16,6 +16,7 @@ import com.sun.source.util.Trees;
 import java.io.File;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -60,7 +61,10 @@ final class ThresholdBuild {
                 }
             }
         }
-        assertThat(thresholds).as("thresholds that the product declares").isSubsetOf(declaredThresholds);
+        assertThat(thresholds)
+                .as("thresholds that the product declares")
+                .filteredOn(threshold -> !threshold.isEvent())
+                .isSubsetOf(declaredThresholds);
         StringWriter messages = new StringWriter();
         List<String> options = List.of(
                 "-proc:none",
@@ -75,17 +79,33 @@ final class ThresholdBuild {
                 .isTrue();
     }
 
-    String getClassPath() {
-        return classDirectory + File.pathSeparator + System.getProperty("java.class.path");
+    /** Starts a JVM with the rebuilt classes, which its clusters use too, and copies its output. It gets this JVM's options and fuzz properties. */
+    Process startProcess(Class<?> mainClass, String... arguments) throws IOException {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+        System.getProperties().stringPropertyNames().stream()
+                .filter(name -> name.startsWith("fuzz."))
+                .forEach(name -> command.add("-D" + name + "=" + System.getProperty(name)));
+        String classPath = classDirectory + File.pathSeparator + System.getProperty("java.class.path");
+        command.addAll(List.of("-ea", "-cp", classPath, mainClass.getName()));
+        command.addAll(List.of(arguments));
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        Thread.ofPlatform().start(() -> process.inputReader().lines().forEach(System.out::println));
+        return process;
     }
 
-    /** Returns whether one comparison with {@code threshold} has had both outcomes in the processes that used {@link #getClassPath}. */
-    boolean hasReachedBothSides(Threshold threshold) {
-        return listOutcomes(threshold).stream().anyMatch(outcomes -> outcomes.size() == 2);
+    /** Describes the thresholds of {@code workload} of which no comparison has had both outcomes so far. */
+    List<String> listUncrossed(String workload) {
+        return thresholds.stream()
+                .filter(threshold -> threshold.workloads().contains(workload)
+                        && listOutcomes(threshold).stream().noneMatch(outcomes -> outcomes.size() == 2))
+                .map(threshold -> threshold.getName() + " " + listOutcomes(threshold))
+                .toList();
     }
 
     /** Returns the outcomes of each comparison with {@code threshold}. */
-    List<List<Boolean>> listOutcomes(Threshold threshold) {
+    private List<List<Boolean>> listOutcomes(Threshold threshold) {
         return IntStream.range(0, thresholdsBySite.size())
                 .filter(site -> thresholdsBySite.get(site).equals(threshold))
                 .mapToObj(site -> ThresholdProbe.listOutcomes(outcomeDirectory, site))

@@ -3,9 +3,7 @@ package org.skyshard.testing.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,39 +33,27 @@ class ThresholdFuzzTest {
                 .toList();
         ThresholdBuild build = new ThresholdBuild(thresholds, directory);
 
-        int exitStatus = runFuzzerProcess(build.getClassPath(), workload);
+        Process process = build.startProcess(FuzzerProcess.class, workload, directory.toString());
+        int exitStatus;
+        try {
+            exitStatus = process.waitFor();
+        } finally {
+            process.destroy();
+        }
 
-        List<String> uncrossed = thresholds.stream()
-                .filter(threshold -> threshold.workload().equals(workload) && !build.hasReachedBothSides(threshold))
-                .map(threshold -> threshold.getName() + " " + build.listOutcomes(threshold))
-                .toList();
+        List<String> uncrossed = build.listUncrossed(workload);
         System.out.println("not crossed: " + uncrossed);
         assertThat(thresholds)
-                .extracting(Threshold::workload)
-                .allMatch(name -> name.equals(IN_PROCESS) || name.equals(CLUSTER) || name.endsWith("Test"));
+                .flatExtracting(Threshold::workloads)
+                .allMatch(name ->
+                        List.of(IN_PROCESS, CLUSTER, RecoveryFuzzTest.WORKLOAD).contains(name)
+                                || name.endsWith("Test"));
         assertThat(exitStatus)
                 .as("the exit status; the output has the minimized queries")
                 .isZero();
         assertThat(uncrossed)
                 .as("thresholds of which the run reached at most one side, with the outcomes of each comparison")
                 .isEmpty();
-    }
-
-    private int runFuzzerProcess(String classPath, String workload) throws IOException, InterruptedException {
-        List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
-        System.getProperties().stringPropertyNames().stream()
-                .filter(name -> name.startsWith("fuzz."))
-                .forEach(name -> command.add("-D" + name + "=" + System.getProperty(name)));
-        command.addAll(List.of("-ea", "-cp", classPath, FuzzerProcess.class.getName(), workload, directory.toString()));
-        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-        try {
-            process.getInputStream().transferTo(System.out);
-            return process.waitFor();
-        } finally {
-            process.destroy();
-        }
     }
 
     static final class FuzzerProcess {
