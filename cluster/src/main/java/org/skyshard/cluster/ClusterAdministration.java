@@ -1,12 +1,17 @@
 package org.skyshard.cluster;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
+import org.skyshard.cluster.membership.FormatLevel;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataStore;
@@ -88,6 +93,27 @@ public final class ClusterAdministration implements AutoCloseable {
         new CatalogStore(metadata).setDraining(workerId, draining);
     }
 
+    /** Holds back the repair of a failure domain until {@code end}, which replaces an earlier one. A time in the past ends the maintenance. */
+    public void setMaintenanceEnd(String domain, Instant end) {
+        Set<String> domains =
+                new TreeSet<>(KnownWorkers.mapAbsentWorkers(metadata, List.of()).values());
+        CatalogStore catalog = new CatalogStore(metadata);
+        domains.addAll(catalog.readLatestCatalog()
+                .catalog()
+                .getMaintenanceEndMillisMap()
+                .keySet());
+        if (!domains.contains(domain)) {
+            throw new SkyshardException(
+                    ErrorCode.NOT_FOUND,
+                    "no worker has the failure domain " + domain + "; the domains include "
+                            + String.join(", ", Iterables.limit(domains, 10)));
+        }
+        if (end.isAfter(Instant.now())) {
+            FormatLevel.checkNodes(membership, FormatLevel.VERSION_0_6_0, "start maintenance");
+        }
+        catalog.setMaintenanceEnd(domain, end);
+    }
+
     /** Returns whether {@code workerId} has ever registered as a worker, or holds files of a job. */
     public boolean isKnownWorker(String workerId) {
         return KnownWorkers.mapAbsentWorkers(metadata, List.of()).containsKey(workerId)
@@ -143,7 +169,7 @@ public final class ClusterAdministration implements AutoCloseable {
         List<String> drainingIds =
                 new CatalogStore(metadata).readLatestCatalog().catalog().getDrainingWorkerIdsList();
         WorkerReplicatedFiles files = new WorkerReplicatedFiles(
-                new GrpcRemoteFiles(channels, membership), membership, metadata, drainingIds::contains, "");
+                new GrpcRemoteFiles(channels, membership), membership, metadata, drainingIds::contains, Set::of, "");
         var _ = files.addDamageListener(new DamageForwarder(membership, channels)::sendReport);
         return files;
     }

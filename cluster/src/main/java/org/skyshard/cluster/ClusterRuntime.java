@@ -9,6 +9,7 @@ import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Deque;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcServer;
 import org.skyshard.cluster.security.NodeCredentials;
 import org.skyshard.cluster.setting.NodeSettings;
+import org.skyshard.cluster.setting.SettingType;
 import org.skyshard.cluster.setting.Settings;
 import org.skyshard.cluster.transfer.DamageForwarder;
 import org.skyshard.cluster.transfer.FileFetcher;
@@ -93,10 +95,11 @@ public class ClusterRuntime implements AutoCloseable {
             NodeCredentials.checkBindHost(configuration.bindHost(), credentials);
             disks = new NodeDisks(configuration);
             resources.push(disks);
-            double reservePercent = settings.getValue(NodeSettings.DISK_REPAIR_RESERVE_PERCENT);
             disks.getDirectories().stream()
                     .filter(DataDirectory::isHealthy)
-                    .forEach(directory -> directory.reserveForRepair(reservePercent / 100));
+                    .forEach(directory -> directory.reserveSpace(
+                            settings.getValue(NodeSettings.DISK_REPAIR_RESERVE_PERCENT) / 100,
+                            settings.getValue(NodeSettings.DISK_JOB_RESERVE_PERCENT) / 100));
             LocalFileStore files =
                     new LocalFileStore(disks.getDirectories(), settings.getValue(NodeSettings.DISK_RESERVED_BYTES));
             metadata = new ZooKeeperStore(
@@ -115,7 +118,7 @@ public class ClusterRuntime implements AutoCloseable {
             Membership membership = retryUntilAvailable(this::createMembership);
             GrpcRemoteFiles remoteFiles = new GrpcRemoteFiles(channels, membership);
             services = new ReleaseServices(
-                    describeNode(configuration, server.getPort()),
+                    describeNode(configuration, server.getPort()).withWeight(getWeight(configuration, files)),
                     settings,
                     counters,
                     metadata,
@@ -124,7 +127,13 @@ public class ClusterRuntime implements AutoCloseable {
                     files,
                     remoteFiles,
                     new FileFetcher(files, remoteFiles),
-                    new WorkerReplicatedFiles(remoteFiles, membership, metadata, this::isDraining, configuration.id()));
+                    new WorkerReplicatedFiles(
+                            remoteFiles,
+                            membership,
+                            metadata,
+                            this::isDraining,
+                            this::listMaintenanceDomains,
+                            configuration.id()));
             FileService fileService = new FileService(
                     files,
                     services.fetcher(),
@@ -284,6 +293,15 @@ public class ClusterRuntime implements AutoCloseable {
                 url);
     }
 
+    private static double getWeight(NodeConfiguration configuration, LocalFileStore files) {
+        return configuration.role() != NodeRole.WORKER
+                ? 0
+                : configuration
+                        .settings()
+                        .findValue(NodeSettings.PLACEMENT_WEIGHT)
+                        .orElseGet(() -> files.getCapacityBytes() / SettingType.BYTES_PER_WEIGHT);
+    }
+
     private static <T> T retryUntilAvailable(Supplier<T> step) {
         while (true) {
             try {
@@ -374,6 +392,7 @@ public class ClusterRuntime implements AutoCloseable {
                 "platform_threads", () -> ManagementFactory.getThreadMXBean().getThreadCount());
         counters.registerGauge("processor_count", Runtime.getRuntime()::availableProcessors);
         counters.registerGauge("disk_available_bytes", files::getAvailableBytes);
+        counters.registerGauge("disk_replica_available_bytes", files::getReplicaBytes);
         files.registerDiskGauges(counters::registerGauge);
         counters.registerGauge("disks_failed", disks::countFailedDirectories);
         IoScheduler.registerGauges(counters::registerGauge);
@@ -390,6 +409,10 @@ public class ClusterRuntime implements AutoCloseable {
     private boolean hasFailedDisk() {
         return disks.countFailedDirectories() > 0
                 || !disks.getDirectories().stream().allMatch(DataDirectory::isPresent);
+    }
+
+    private Set<String> listMaintenanceDomains() {
+        return releaseCatalog == null ? Set.of() : releaseCatalog.listMaintenanceDomains();
     }
 
     private boolean isDraining(String workerId) {

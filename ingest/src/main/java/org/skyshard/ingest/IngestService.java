@@ -184,7 +184,8 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
             return UnitSet.newBuilder()
                     .addAllFingerprints(units.listUnits(request.getKey()))
                     .addAllFingerprints(store.listUnits(request.getKey()))
-                    .setHasFullDisk(fileStore.getAvailableBytes() == 0)
+                    .setHasFullDisk(fileStore.getReplicaBytes() == 0)
+                    .setDiskUsage(LoadDiskUsage.measureUsage(fileStore, request))
                     .build();
         });
     }

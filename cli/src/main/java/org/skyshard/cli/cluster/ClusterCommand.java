@@ -28,8 +28,8 @@ import picocli.CommandLine.Parameters;
 /** {@code skyshard cluster}. */
 @Command(
         name = "cluster",
-        description = "Start, inspect and stop a local cluster; check and drain workers.",
-        subcommands = {StartCommand.class, HealthCommand.class})
+        description = "Start, inspect and stop a local cluster; check, drain and maintain workers.",
+        subcommands = {StartCommand.class, HealthCommand.class, MaintenanceCommand.class})
 public final class ClusterCommand {
     private static final Duration IDLE_JOB_TIMEOUT = Duration.ofMinutes(5);
     private static final int MAXIMUM_IDLE_UNIT_POLLS = 30;
@@ -218,7 +218,11 @@ public final class ClusterCommand {
         while (idlePollCount < MAXIMUM_IDLE_UNIT_POLLS) {
             Concurrency.sleepFor(
                     Duration.ofMillis(Math.max(1000, POLL_MILLIS_PER_WORKER * previous.getWorkersCount())));
-            ReplicationReport report = administration.fetchReplicationReport();
+            // These fields change without any progress.
+            ReplicationReport report = administration.fetchReplicationReport().toBuilder()
+                    .clearAvailableBytes()
+                    .clearOutageDelayMillis()
+                    .build();
             WorkerReplication worker = findWorker(report, workerId).orElse(WorkerReplication.getDefaultInstance());
             int unitCount = worker.getUnitCount() + worker.getRequiredSurplusCount();
             // A report that knows of the drain includes every release that was staged before it.
@@ -241,6 +245,12 @@ public final class ClusterCommand {
                         workerId + " stays draining, and may still hold replicas: "
                                 + HealthCommand.describeUnreadableRelease(release));
             }
+        }
+        if (previous.getBlockedBytes() > 0) {
+            throw new SkyshardException(
+                    ErrorCode.CONFLICT,
+                    workerId + " still holds replicas, and stays draining: "
+                            + HealthCommand.describeBlockedRepair(previous));
         }
         throw new SkyshardException(
                 ErrorCode.CONFLICT,

@@ -2,9 +2,13 @@ package org.skyshard.cli.cluster;
 
 import com.google.common.base.Joiner;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -129,9 +133,9 @@ final class HealthCommand implements Callable<Integer> {
     }
 
     private static void printWorkers(ReplicationReport report) {
-        String format = "%-24s %-14s %8s %16s %8s%n";
+        String format = "%-24s %-14s %8s %16s %8s %16s %8s%n";
         System.out.println();
-        System.out.printf(format, "WORKER", "STATE", "UNITS", "BYTES", "MISSING");
+        System.out.printf(format, "WORKER", "STATE", "UNITS", "BYTES", "MISSING", "FREE-BYTES", "WEIGHT");
         for (WorkerReplication worker : report.getWorkersList()) {
             String state = worker.getUnresponsive() ? "unresponsive" : worker.getLive() ? "up" : "down";
             System.out.printf(
@@ -140,8 +144,13 @@ final class HealthCommand implements Callable<Integer> {
                     state + (worker.getDraining() ? ",draining" : ""),
                     worker.getUnitCount(),
                     worker.getStoredBytes(),
-                    worker.getMissingUnitCount());
+                    worker.getMissingUnitCount(),
+                    Objects.toString(report.getAvailableBytesMap().get(worker.getId()), "-"),
+                    worker.getWeight() == 0 ? "-" : String.format(Locale.ROOT, "%.3g", worker.getWeight()));
         }
+        new TreeMap<>(report.getMaintenanceEndMillisMap())
+                .forEach((domain, endMillis) -> System.out.println(
+                        MaintenanceCommand.describeMaintenance(domain, Instant.ofEpochMilli(endMillis)) + "."));
     }
 
     private void printDegradedUnits(ReleaseReplication release) {
@@ -191,6 +200,20 @@ final class HealthCommand implements Callable<Integer> {
                 .ifPresent(ids -> problems.add("workers lack a replicated table, manifest or placement: " + ids));
         joinWorkerIds(report, worker -> worker.getReadOnly() && !worker.getDraining())
                 .ifPresent(ids -> problems.add("workers have no writable disk: " + ids));
+        joinWorkerIds(report, worker -> worker.getLacksJobSpace() && !worker.getReadOnly() && !worker.getDraining())
+                .ifPresent(ids -> problems.add("workers have no disk space for results and spills: " + ids));
+        if (report.getBlockedBytes() > 0) {
+            problems.add(describeBlockedRepair(report));
+        }
+        if (report.getOutageDelayMillisCount() > 0) {
+            problems.add(
+                    "because many workers are down together, only chunks with one replica left are restored for up to another "
+                            + Math.ceilDiv(
+                                    Collections.max(
+                                            report.getOutageDelayMillisMap().values()),
+                                    1000)
+                            + " s (repair.outage_delay); drain the workers that will not return");
+        }
         report.getWorkersList().stream()
                 .filter(worker -> !worker.getHungFile().isEmpty() && !worker.getDraining())
                 .forEach(worker -> problems.add("file " + worker.getHungFile() + " hangs on " + worker.getId()));
@@ -206,6 +229,11 @@ final class HealthCommand implements Callable<Integer> {
             }
         }
         return problems;
+    }
+
+    static String describeBlockedRepair(ReplicationReport report) {
+        return "the repair of " + report.getBlockedBytes()
+                + " bytes waits for disk space, since it leaves disk.job_reserve_percent to jobs; start or add workers, or drop a release";
     }
 
     static String describeUnreadableRelease(ReleaseReplication release) {

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.MemberDiskMonitor;
 import org.skyshard.cluster.concurrent.Concurrency;
@@ -102,7 +103,20 @@ public final class NodeCommand {
     }
 
     @Command(name = "worker", description = "Run a worker, which stores and scans chunks.")
-    void runWorker(@Mixin NodeOptions options, @Mixin ServingNodeOptions servingOptions) throws IOException {
+    void runWorker(
+            @Mixin NodeOptions options,
+            @Mixin ServingNodeOptions servingOptions,
+            @Option(
+                            names = "--weight",
+                            paramLabel = "W",
+                            description =
+                                    "Its share of the replicas: a number, where 1 equals disks of 1 TiB, or a size (default: its disks' capacity).")
+                    @Nullable
+                    String weight)
+            throws IOException {
+        if (weight != null) {
+            options.settings.put(NodeSettings.PLACEMENT_WEIGHT.name(), weight);
+        }
         NodeProcess.runNode(
                 NodeRole.WORKER, options, specification.commandLine().getOut(), components -> {
                     ClusterRuntime runtime =

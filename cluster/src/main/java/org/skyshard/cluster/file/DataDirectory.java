@@ -44,7 +44,11 @@ public final class DataDirectory {
     private volatile boolean writable = true;
     private volatile boolean readable = true;
     private volatile boolean hung;
-    private volatile long repairReserveBytes;
+    private volatile double repairReserveShare;
+    private volatile double jobReserveShare;
+
+    /** The node's files and the free bytes, at its start. */
+    private volatile long nodeBytes;
 
     public DataDirectory(Path directory) {
         path = directory.toAbsolutePath().normalize();
@@ -201,15 +205,17 @@ public final class DataDirectory {
     }
 
     /**
-     * Reserves a share of the space that the node can use: its files and the free bytes. Other programs' files do not count,
+     * Reserves shares of the space that the node can use: its files and the free bytes. Other programs' files do not count,
      * so a disk that they have nearly filled stays usable. The node's files are counted in the background.
      */
-    public void reserveForRepair(double share) {
-        repairReserveBytes = (long) (share * getUsableBytes());
+    public void reserveSpace(double repairShare, double jobShare) {
+        repairReserveShare = repairShare;
+        jobReserveShare = jobShare;
+        nodeBytes = getUsableBytes();
         Thread.ofPlatform()
                 .name("disk-usage")
                 .daemon()
-                .start(() -> repairReserveBytes = (long) (share * (sumFileSizes(path.toFile()) + getUsableBytes())));
+                .start(() -> nodeBytes = sumFileSizes(path.toFile()) + getUsableBytes());
     }
 
     /** A file that is deleted meanwhile counts as empty. */
@@ -221,7 +227,24 @@ public final class DataDirectory {
     }
 
     long getRepairReserveBytes() {
-        return repairReserveBytes;
+        return (long) (repairReserveShare * nodeBytes);
+    }
+
+    long getJobReserveBytes() {
+        return (long) (jobReserveShare * nodeBytes);
+    }
+
+    /** Returns a key that is equal for the directories of one file system. */
+    Object getDevice() {
+        try {
+            return Files.getAttribute(path, "unix:dev");
+        } catch (IOException _) {
+            return path;
+        }
+    }
+
+    long getCapacityBytes() {
+        return path.toFile().getTotalSpace();
     }
 
     long getUsableBytes() {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntConsumer;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.IoClass;
 
 /**
@@ -13,6 +14,8 @@ import org.skyshard.common.io.IoClass;
  * reconciled with the release catalog; every other prefix belongs to its writer.
  */
 public interface FileStore {
+    String RELEASES_PREFIX = "releases/";
+
     /** Returns the location of a file for reading, whether or not it exists. */
     Path resolvePath(String name);
 
@@ -48,11 +51,20 @@ public interface FileStore {
     /** Returns the sorted names of the files and directories directly inside {@code directory}. */
     List<String> listDirectory(String directory);
 
+    /** Returns the full names of the files in {@code directory} and its subdirectories. */
+    List<String> listFiles(String directory);
+
     /** Deletes the file or directory tree named {@code prefix}, if any. The prefix consists of whole path segments. */
     void deleteByPrefix(String prefix);
 
     /** Returns the free bytes of the healthy disks, less the headroom reserved for checkpoints and repair. */
     long getAvailableBytes();
+
+    /** As {@link #getAvailableBytes}, less the space that the replicas of releases leave for the results and spills of jobs. */
+    long getReplicaBytes();
+
+    /** Returns the RESOURCE_EXHAUSTED error, which names the disks, for a file that has no room. */
+    SkyshardException createSpaceError(String name, long requiredBytes, long availableBytes);
 
     /** Returns the data directory for a new file that a component keeps outside the store: a healthy one, chosen by free space. */
     Path chooseDataDirectory();

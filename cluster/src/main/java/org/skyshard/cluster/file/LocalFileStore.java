@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +52,7 @@ import org.skyshard.common.io.SystemError;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** {@link FileStore} in one or more data directories. A file stays on the disk on which it was written. */
+/** {@link FileStore} in one or more data directories. Only the {@link DiskBalancer} moves a file to another disk. */
 public final class LocalFileStore implements FileStore {
     private static final Logger LOG = LoggerFactory.getLogger(LocalFileStore.class);
     private static final int MAXIMUM_MOVE_ATTEMPT_COUNT = 4;
@@ -66,7 +67,7 @@ public final class LocalFileStore implements FileStore {
     /** The names of which a move may delete the other copies. Two moves with different locks would delete each other's file. */
     private final Set<String> movingNames = ConcurrentHashMap.newKeySet();
 
-    /** The disk with the current copy of a file whose outdated copy is on another disk, which hung or was absent at the replacement. */
+    /** The disk with the current copy of a file whose outdated copy is on another disk, which hung or was absent at the replacement, or from which it moves. */
     private final Map<String, DataDirectory> currentDirectories = new ConcurrentHashMap<>();
 
     private final AtomicLong temporaryFileCount = new AtomicLong();
@@ -143,9 +144,7 @@ public final class LocalFileStore implements FileStore {
             DataDirectory directory = directories.get(index);
             registry.accept(
                     "disk_" + index + "_capacity_bytes",
-                    () -> listHealthyDirectories().contains(directory)
-                            ? directory.getPath().toFile().getTotalSpace()
-                            : 0);
+                    () -> listHealthyDirectories().contains(directory) ? directory.getCapacityBytes() : 0);
             registry.accept(
                     "disk_" + index + "_free_bytes",
                     () -> listHealthyDirectories().contains(directory) ? directory.getUsableBytes() : 0);
@@ -183,7 +182,7 @@ public final class LocalFileStore implements FileStore {
         return current == null || current.isHung() ? List.of() : List.of(current);
     }
 
-    private static Path resolvePath(DataDirectory directory, String name) {
+    static Path resolvePath(DataDirectory directory, String name) {
         Path path = directory.root.resolve(name).normalize();
         if (!path.startsWith(directory.root)) {
             throw new SkyshardException(ErrorCode.INVALID_INPUT, "file name '" + name + "' is outside the file store");
@@ -246,8 +245,11 @@ public final class LocalFileStore implements FileStore {
 
     @Override
     public Path createTemporaryPath() {
-        long number = temporaryFileCount.incrementAndGet();
-        return chooseDirectory().resolveTemporaryPath(Long.toString(number));
+        return createTemporaryPath(chooseDirectory());
+    }
+
+    Path createTemporaryPath(DataDirectory disk) {
+        return disk.resolveTemporaryPath(Long.toString(temporaryFileCount.incrementAndGet()));
     }
 
     @Override
@@ -275,6 +277,37 @@ public final class LocalFileStore implements FileStore {
             writeListener.accept(name);
             moveListener.accept(name);
         }
+    }
+
+    /** Returns the disk from which the file is read. */
+    DataDirectory findDisk(String name) {
+        return findDirectory(findPath(name));
+    }
+
+    interface CopyChange {
+        void applyChange() throws IOException;
+    }
+
+    /** Runs {@code change} while no move replaces the file or deletes a copy of it. Does nothing if such a move is blocked. */
+    void changeCopies(String name, CopyChange change) throws IOException {
+        Lock lock = nameLocks.get(List.of(name, listResponsiveDirectories()));
+        lock.lock();
+        boolean isExclusive = movingNames.add(name);
+        try {
+            if (isExclusive) {
+                change.applyChange();
+            }
+        } finally {
+            if (isExclusive) {
+                movingNames.remove(name);
+            }
+            lock.unlock();
+        }
+    }
+
+    /** Makes a synced temporary file the copy that is read, and keeps those on other disks. Call it within {@link #changeCopies}. */
+    void addCurrentCopy(Path temporaryPath, String name) throws IOException {
+        replaceFile(temporaryPath, name, false);
     }
 
     /** Repeats the move if {@link #deleteEmptyDirectories} removes a parent directory first. */
@@ -478,7 +511,7 @@ public final class LocalFileStore implements FileStore {
         }
     }
 
-    /** Returns the full names of the files in {@code directory} and its subdirectories. */
+    @Override
     public List<String> listFiles(String directory) {
         return listDirectory(directory).stream()
                 .map(child -> directory + "/" + child)
@@ -530,6 +563,30 @@ public final class LocalFileStore implements FileStore {
                 .sum();
     }
 
+    @Override
+    public long getReplicaBytes() {
+        return listHealthyDirectories().stream()
+                .mapToLong(this::getReplicaBytes)
+                .sum();
+    }
+
+    @Override
+    public SkyshardException createSpaceError(String name, long requiredBytes, long availableBytes) {
+        return new SkyshardException(
+                ErrorCode.RESOURCE_EXHAUSTED,
+                "the disk is full: " + name + " needs " + requiredBytes + " bytes, and " + availableBytes
+                        + " are free outside the reserves of "
+                        + Lists.transform(listHealthyDirectories(), DataDirectory::getPath));
+    }
+
+    /** Returns the size of the healthy disks. Directories of one file system count once. */
+    public long getCapacityBytes() {
+        Map<Object, Long> bytesByDevice = new HashMap<>();
+        listHealthyDirectories()
+                .forEach(directory -> bytesByDevice.put(directory.getDevice(), directory.getCapacityBytes()));
+        return bytesByDevice.values().stream().mapToLong(Long::longValue).sum();
+    }
+
     /** Returns a file of this store on which a system call of a load has lasted for {@code timeout}. */
     public Optional<Path> findHungFile(Duration timeout) {
         return LoadCalls.listHungFiles(timeout).stream()
@@ -548,6 +605,10 @@ public final class LocalFileStore implements FileStore {
         return listHealthyDirectories().stream().mapToLong(this::getRepairBytes).sum();
     }
 
+    long getReplicaBytes(DataDirectory directory) {
+        return Math.max(0, getAvailableBytes(directory) - directory.getJobReserveBytes());
+    }
+
     private long getAvailableBytes(DataDirectory directory) {
         return Math.max(0, getRepairBytes(directory) - directory.getRepairReserveBytes());
     }
@@ -560,9 +621,11 @@ public final class LocalFileStore implements FileStore {
     private DataDirectory chooseDirectory() {
         List<DataDirectory> candidates = listHealthyDirectories();
         DataDirectory chosen = candidates.getFirst();
+        boolean hasReplicaSpace = candidates.size() > 1 && getReplicaBytes() > 0;
         long totalBytes = 0;
         for (int index = 0; index < candidates.size() && candidates.size() > 1; index++) {
-            long bytes = getRepairBytes(candidates.get(index));
+            long bytes =
+                    hasReplicaSpace ? getReplicaBytes(candidates.get(index)) : getRepairBytes(candidates.get(index));
             totalBytes += bytes;
             if (bytes > 0 && ThreadLocalRandom.current().nextLong(totalBytes) < bytes) {
                 chosen = candidates.get(index);
@@ -639,8 +702,7 @@ public final class LocalFileStore implements FileStore {
         }
     }
 
-    private static FileInfo readFileInfo(String name, Path path, IoClass ioClass, IntConsumer throttle)
-            throws IOException {
+    static FileInfo readFileInfo(String name, Path path, IoClass ioClass, IntConsumer throttle) throws IOException {
         try (InputStream input = DiskFiles.newInputStream(path, ioClass)) {
             CRC32C checksum = new CRC32C();
             byte[] buffer = new byte[Math.clamp(Files.size(path), 1, FileBlocks.BLOCK_BYTES)];

@@ -15,6 +15,7 @@ import org.skyshard.common.SkyshardException;
  * @param url a coordinator's base URL; empty for a worker
  * @param formatLevel the highest {@link FormatLevel} that the process reads
  * @param downloadUrl the base URL under which a registered worker serves links to results, or empty
+ * @param weight proportional to a worker's share of the replicas; 0 for a coordinator, and before version 0.6.0
  */
 public record NodeInfo(
         String id,
@@ -27,7 +28,8 @@ public record NodeInfo(
         long memoryBytes,
         String url,
         int formatLevel,
-        String downloadUrl) {
+        String downloadUrl,
+        double weight) {
     /** Describes a process of this version. */
     public NodeInfo(
             String id,
@@ -39,7 +41,23 @@ public record NodeInfo(
             int coreCount,
             long memoryBytes,
             String url) {
-        this(id, role, incarnation, host, rpcPort, failureDomain, coreCount, memoryBytes, url, FormatLevel.CURRENT, "");
+        this(
+                id,
+                role,
+                incarnation,
+                host,
+                rpcPort,
+                failureDomain,
+                coreCount,
+                memoryBytes,
+                url,
+                FormatLevel.CURRENT,
+                "",
+                0);
+    }
+
+    public NodeInfo withWeight(double newWeight) {
+        return fromMessage(toMessage().toBuilder().setWeight(newWeight).build());
     }
 
     public NodeInfo withDownloadUrl(String baseUrl) {
@@ -58,7 +76,8 @@ public record NodeInfo(
                 message.getMemoryBytes(),
                 message.getUrl(),
                 message.getFormatLevel(),
-                message.getDownloadUrl());
+                message.getDownloadUrl(),
+                message.getWeight());
     }
 
     public static NodeInfo parseBytes(byte[] bytes) {
@@ -86,6 +105,7 @@ public record NodeInfo(
                 .setUrl(url)
                 .setFormatLevel(formatLevel)
                 .setDownloadUrl(downloadUrl)
+                .setWeight(weight)
                 .build();
     }
 

@@ -17,6 +17,7 @@ import org.skyshard.cluster.membership.NodeInfo;
  *
  * <p>A worker has <em>failed</em> once it has lacked a replica for the repair delay, whether it is down, unreachable,
  * or running with an empty or full disk. While its replicas are being restored, draining and balancing are suspended.
+ * {@link RepairHolds} can defer that.
  */
 public final class MovePlanner {
     /**
@@ -26,14 +27,19 @@ public final class MovePlanner {
      * @param rebalancingSuspended whether another release is being repaired
      */
     public record Inputs(
-            ReplicaIndex index, Map<NodeInfo, Long> receivers, Set<String> drainingIds, boolean rebalancingSuspended) {}
+            ReplicaIndex index,
+            Map<NodeInfo, Long> receivers,
+            Set<String> drainingIds,
+            RepairHolds.Holds holds,
+            boolean rebalancingSuspended) {}
 
     private long[] unitBytes;
     private final Duration repairDelay;
     private final Map<String, Long> incompleteSinceNanos = new HashMap<>();
-    private Set<String> underloadedIds = Set.of();
+    private Set<String> unbalancedIds = Set.of();
     private Set<String> failedIds = Set.of();
     private boolean repairing;
+    private long blockedBytes;
 
     public MovePlanner(long[] unitBytes, Duration repairDelay) {
         this.unitBytes = unitBytes;
@@ -64,14 +70,16 @@ public final class MovePlanner {
                         inputs.receivers(),
                         worker -> !failedIds.contains(worker.id())
                                 && !inputs.drainingIds().contains(worker.id())));
-        repairing = rebalancer.replaceMissingReplicas(failedIds)
+        repairing = rebalancer.replaceMissingReplicas(
+                        failedIds, inputs.holds().outageDelays().keySet())
                 || inputs.receivers().keySet().stream().anyMatch(worker -> failedIds.contains(worker.id()));
         rebalancer.addReplicas();
         rebalancer.separateReplicas();
         if (!repairing && !inputs.rebalancingSuspended()) {
             rebalancer.drainWorkers(inputs.drainingIds());
-            underloadedIds = rebalancer.balanceLoad(underloadedIds);
+            unbalancedIds = rebalancer.balanceLoad(unbalancedIds);
         }
+        blockedBytes = rebalancer.getBlockedBytes();
         ReplicaMoves planned = new ReplicaMoves(committed.current(), rebalancer.buildPlacement());
         if (!planned.isEmpty()) {
             boolean keepsTarget =
@@ -89,6 +97,11 @@ public final class MovePlanner {
     /** Returns whether the last plan restores replicas of a failed worker. */
     public boolean isRepairing() {
         return repairing;
+    }
+
+    /** Returns the bytes of the replicas that the last plan could not restore or drain for lack of space. */
+    public long getBlockedBytes() {
+        return blockedBytes;
     }
 
     /** Returns the failed workers that the last plan's current placement still contains. */
@@ -118,6 +131,7 @@ public final class MovePlanner {
                 .filter(entry -> nowNanos - entry.getValue() >= repairDelay.toNanos()
                         || inputs.drainingIds().contains(entry.getKey()))
                 .map(Map.Entry::getKey)
+                .filter(id -> !inputs.holds().maintenanceIds().contains(id))
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 }

@@ -2,16 +2,20 @@ package org.skyshard.cluster.placement;
 
 import static org.skyshard.cluster.placement.Placement.UNASSIGNED;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,10 +30,13 @@ import org.skyshard.cluster.membership.NodeInfo;
  * share, which keeps the number of copysets low.
  */
 final class PlacementRebalancer {
-    /** A worker below this fraction of the mean load starts to receive units. */
+    /** A worker below this fraction of its share starts to receive units. */
     private static final double UNDERLOAD_RATIO = 0.75;
 
-    /** The deviation from the mean load that a move may cause. A lost worker's units thus have about 33 receivers. */
+    /** A worker that is lighter than the mean by this factor, and exceeds its share by it, starts to give up units. */
+    private static final double OVERLOAD_RATIO = 1.1;
+
+    /** The deviation from its share that a move may cause. A lost worker's units thus have about 33 receivers. */
     private static final double LOAD_TOLERANCE = 0.03;
 
     private final ReplicaMoves previous;
@@ -39,12 +46,22 @@ final class PlacementRebalancer {
     private final List<String> workerIds;
     private final List<String> failureDomains;
     private final int[] eligibleWorkers;
+
+    /** In the order of {@link #eligibleWorkers}. */
+    private final List<NodeInfo> eligibleNodes;
+
     private final Set<String> eligibleDomains;
     private final int replicaCount;
     private final int[] slots;
     private final long[] storedBytes;
     private final long[] incomingBytes;
     private final long[] availableBytes;
+
+    /** The bytes that each eligible worker should store; see {@link #updateShares}. */
+    private final double[] shareBytes;
+
+    private double meanShareBytes;
+    private long blockedBytes;
 
     /** The workers that the repair reads from. */
     private final BitSet sourceWorkers = new BitSet();
@@ -63,6 +80,9 @@ final class PlacementRebalancer {
                 .mapToInt(worker -> findWorker(worker.id()))
                 .sorted()
                 .toArray();
+        eligibleNodes = receivers.keySet().stream()
+                .sorted(Comparator.comparing(NodeInfo::id))
+                .toList();
         eligibleDomains =
                 receivers.keySet().stream().map(NodeInfo::failureDomain).collect(Collectors.toSet());
         replicaCount = IntStream.range(0, unitBytes.length).anyMatch(unit -> index.countHolders(unit) == 0)
@@ -72,6 +92,7 @@ final class PlacementRebalancer {
         storedBytes = new long[workerIds.size()];
         incomingBytes = new long[workerIds.size()];
         availableBytes = new long[workerIds.size()];
+        shareBytes = new double[workerIds.size()];
         receivers.forEach((worker, bytes) -> availableBytes[findWorker(worker.id())] = bytes);
         for (int slot = 0; slot < slots.length; slot++) {
             if (slots[slot] != UNASSIGNED) {
@@ -84,13 +105,26 @@ final class PlacementRebalancer {
      * Assigns the replicas that {@code failedIds} lack to other workers, and returns whether it assigned any. Each
      * receiver gets a small share, even an empty one, because the largest share determines the duration. The share
      * shrinks as moves finish, and a receiver keeps at most twice that, so a slow receiver's last moves go to others.
+     * The units with the fewest replicas get the free space first. Of {@code deferredIds}, only a unit's second replica is replaced.
      */
-    boolean replaceMissingReplicas(Set<String> failedIds) {
-        int[] missingSlots = streamSlotsOf(failedIds)
+    boolean replaceMissingReplicas(Set<String> failedIds, Set<String> deferredIds) {
+        // For each missing slot, the replicas that its unit has once its earlier slots are restored.
+        Map<Integer, Integer> holderCounts = new LinkedHashMap<>();
+        Multiset<Integer> restoredUnits = HashMultiset.create();
+        streamSlotsOf(failedIds)
                 .filter(slot -> !index.hasReplica(slot / replicaCount, workerIds.get(slots[slot])))
                 .boxed()
-                .sorted(Comparator.comparingInt(slot -> index.countHolders(slot / replicaCount)))
-                .mapToInt(Integer::intValue)
+                .sorted(Comparator.comparing(slot -> deferredIds.contains(workerIds.get(slots[slot]))))
+                .forEachOrdered(slot -> {
+                    int unit = slot / replicaCount;
+                    int holderCount = index.countPlacedReplicas(unit, previous.current()) + restoredUnits.add(unit, 1);
+                    if (holderCount < 2 || !deferredIds.contains(workerIds.get(slots[slot]))) {
+                        holderCounts.put(slot, holderCount);
+                    }
+                });
+        int[] missingSlots = holderCounts.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue())
+                .mapToInt(Map.Entry::getKey)
                 .toArray();
         Arrays.stream(missingSlots)
                 .flatMap(slot -> index.listHolders(slot / replicaCount).stream().mapToInt(this::findWorker))
@@ -129,26 +163,34 @@ final class PlacementRebalancer {
     }
 
     /**
-     * Moves units to underloaded workers until they have the mean load.
+     * Moves units to underloaded workers and from overloaded ones, until they have their shares.
      *
-     * @param previousReceiverIds the result of the last call; these workers continue to receive above {@link #UNDERLOAD_RATIO}
-     * @return the underloaded workers that receive units
+     * @param unbalancedIds the result of the last call; these workers continue within {@link #UNDERLOAD_RATIO} and {@link #OVERLOAD_RATIO}
+     * @return the underloaded workers that receive units, and the overloaded ones that give up units
      */
-    Set<String> balanceLoad(Set<String> previousReceiverIds) {
-        double meanLoad = (double) sumEligibleBytes() / eligibleWorkers.length;
+    Set<String> balanceLoad(Set<String> unbalancedIds) {
+        updateShares(0);
         int[] receivers = Arrays.stream(eligibleWorkers)
-                .filter(worker -> storedBytes[worker] < meanLoad * UNDERLOAD_RATIO
-                        || previousReceiverIds.contains(workerIds.get(worker)))
+                .filter(worker -> storedBytes[worker] < shareBytes[worker] * UNDERLOAD_RATIO
+                        || unbalancedIds.contains(workerIds.get(worker)))
                 .toArray();
-        reuseCopies(receivers, meanLoad);
+        reuseCopies(receivers);
         boolean moved;
         do {
-            moved = fillWorkers(receivers, meanLoad);
+            moved = fillWorkers(receivers);
         } while (moved);
-        return Arrays.stream(receivers)
-                .filter(worker -> incomingBytes[worker] > 0)
+        IntStream donors = Arrays.stream(listLightWorkers())
+                .filter(worker -> storedBytes[worker] > shareBytes[worker] * OVERLOAD_RATIO
+                        || unbalancedIds.contains(workerIds.get(worker)))
+                .filter(this::trimWorker);
+        return IntStream.concat(Arrays.stream(receivers).filter(worker -> incomingBytes[worker] > 0), donors)
                 .mapToObj(workerIds::get)
                 .collect(Collectors.toSet());
+    }
+
+    /** Returns the bytes of the replicas that must move, but for which no suitable worker has space. */
+    long getBlockedBytes() {
+        return blockedBytes;
     }
 
     /** Requires a call of {@link #addReplicas}. */
@@ -156,14 +198,38 @@ final class PlacementRebalancer {
         return Placement.fromSlots(domainsById, previous.current().getReplicationFactor(), replicaCount, slots);
     }
 
+    /** Divides the bytes of the eligible workers, and {@code addedBytes}, among them. */
+    private void updateShares(long addedBytes) {
+        double totalBytes = (double) sumEligibleBytes() + addedBytes;
+        long replicaBytes =
+                Arrays.stream(unitBytes).map(bytes -> Math.max(1, bytes)).sum();
+        double[] shares = WorkerShares.computeRelativeShares(eligibleNodes, totalBytes / replicaBytes);
+        meanShareBytes = totalBytes / shares.length;
+        for (int rank = 0; rank < shares.length; rank++) {
+            shareBytes[eligibleWorkers[rank]] = shares[rank] * meanShareBytes;
+        }
+    }
+
+    /** Returns {@code bytes} as those of a worker with the mean share. */
+    private double normalizeBytes(long bytes, int worker) {
+        return bytes * meanShareBytes / shareBytes[worker];
+    }
+
+    private double getExcessBytes(int worker) {
+        return storedBytes[worker] - shareBytes[worker];
+    }
+
+    /** {@code maxIncomingBytes} is that of a worker with the mean share. */
     private boolean reassignSlots(int[] vacantSlots, double maxIncomingBytes) {
-        double maxLoad =
-                (sumEligibleBytes() + sumSlotBytes(vacantSlots)) * (1 + LOAD_TOLERANCE) / eligibleWorkers.length;
+        if (vacantSlots.length == 0) {
+            return false;
+        }
+        updateShares(sumSlotBytes(vacantSlots));
         List<Integer> remainingSlots = new ArrayList<>();
         for (int slot : vacantSlots) {
             streamCopyHolders(slot / replicaCount)
                     .filter(worker -> canHold(worker, slot))
-                    .filter(worker -> incomingBytes[worker] < 2 * maxIncomingBytes
+                    .filter(worker -> normalizeBytes(incomingBytes[worker], worker) < 2 * maxIncomingBytes
                             || index.hasReplica(slot / replicaCount, workerIds.get(worker)))
                     .findFirst()
                     .ifPresentOrElse(worker -> assignSlot(slot, worker), () -> remainingSlots.add(slot));
@@ -175,14 +241,16 @@ final class PlacementRebalancer {
             int receiver = receiversByCopyset.getOrDefault(copyset, UNASSIGNED);
             if (receiver == UNASSIGNED
                     || !canReceive(receiver, slot)
-                    || storedBytes[receiver] + getSlotBytes(slot) > maxLoad
-                    || incomingBytes[receiver] >= maxIncomingBytes) {
+                    || storedBytes[receiver] + getSlotBytes(slot) > shareBytes[receiver] * (1 + LOAD_TOLERANCE)
+                    || normalizeBytes(incomingBytes[receiver], receiver) >= maxIncomingBytes) {
                 receiver = selectReceiver(slot, maxIncomingBytes);
             }
             if (receiver != UNASSIGNED) {
                 receiversByCopyset.put(copyset, receiver);
                 assignSlot(slot, receiver);
                 assigned = true;
+            } else if (Arrays.stream(eligibleWorkers).anyMatch(worker -> canHold(worker, slot))) {
+                blockedBytes += getSlotBytes(slot);
             }
         }
         return assigned;
@@ -194,11 +262,15 @@ final class PlacementRebalancer {
      */
     private int selectReceiver(int slot, double maxIncomingBytes) {
         int receiver = UNASSIGNED;
-        long minCost = Long.MAX_VALUE;
+        double minCost = Double.POSITIVE_INFINITY;
         for (int worker : eligibleWorkers) {
-            long cost = incomingBytes[worker] < maxIncomingBytes
-                    ? storedBytes[worker] + (sourceWorkers.get(worker) ? Long.MAX_VALUE / 4 : 0)
-                    : Long.MAX_VALUE / 2 + incomingBytes[worker];
+            double incoming = normalizeBytes(incomingBytes[worker], worker);
+            // The load is mapped below 1, so that it orders only the workers of one class.
+            double load = incoming < maxIncomingBytes
+                    ? normalizeBytes(storedBytes[worker] + getSlotBytes(slot), worker)
+                    : incoming + normalizeBytes(getSlotBytes(slot), worker);
+            double cost = (incoming >= maxIncomingBytes ? 2 : sourceWorkers.get(worker) ? 1 : 0)
+                    + load / (load + meanShareBytes);
             if (cost < minCost && canReceive(worker, slot)) {
                 receiver = worker;
                 minCost = cost;
@@ -208,7 +280,7 @@ final class PlacementRebalancer {
     }
 
     /** Keeps the moves to {@code receivers}, and returns units to workers that still store them, if the balance gains. */
-    private void reuseCopies(int[] receivers, double meanLoad) {
+    private void reuseCopies(int[] receivers) {
         long[] initialBytes = storedBytes.clone();
         IntStream unitsWithSurplus = IntStream.range(0, unitBytes.length)
                 .filter(unit -> index.countHolders(unit) > index.countPlacedReplicas(unit, previous.current()));
@@ -217,30 +289,30 @@ final class PlacementRebalancer {
                 .forEach(unit -> streamCopyHolders(unit)
                         .filter(worker -> Arrays.binarySearch(receivers, worker) >= 0
                                 || (index.hasReplica(unit, workerIds.get(worker))
-                                        && initialBytes[worker] < meanLoad * (1 - LOAD_TOLERANCE)))
-                        .filter(worker -> storedBytes[worker] < meanLoad || isInPreviousTarget(unit, worker))
-                        .forEach(worker -> moveUnitTo(worker, unit, meanLoad)));
+                                        && initialBytes[worker] < shareBytes[worker] * (1 - LOAD_TOLERANCE)))
+                        .filter(worker -> getExcessBytes(worker) < 0 || isInPreviousTarget(unit, worker))
+                        .forEach(worker -> moveUnitTo(worker, unit)));
     }
 
     /** The previous donor comes first, so that an unchanged move leaves the target unchanged. */
-    private void moveUnitTo(int receiver, int unit, double meanLoad) {
+    private void moveUnitTo(int receiver, int unit) {
         IntStream.range(unit * replicaCount, (unit + 1) * replicaCount)
                 .filter(slot -> slots[slot] != receiver && isEligible(slots[slot]) && canHold(receiver, slot))
                 .filter(slot -> improvesBalance(receiver, slot)
-                        || (storedBytes[receiver] < meanLoad
+                        || (getExcessBytes(receiver) < 0
                                 && isInPreviousTarget(unit, receiver)
                                 && !isInPreviousTarget(unit, slots[slot])))
                 .boxed()
                 .min(Comparator.comparing((Integer slot) -> isInPreviousTarget(unit, slots[slot]))
-                        .thenComparingLong(slot -> -storedBytes[slots[slot]]))
+                        .thenComparingDouble(slot -> -getExcessBytes(slots[slot])))
                 .ifPresent(slot -> assignSlot(slot, receiver));
     }
 
-    /** Returns whether a unit moved. Each move lowers the larger of two loads, so repeated calls converge. */
-    private boolean fillWorkers(int[] candidates, double meanLoad) {
+    /** Returns whether a unit moved. Each move lowers the larger of two excesses, so repeated calls converge. */
+    private boolean fillWorkers(int[] candidates) {
         int[] receivers = Arrays.stream(eligibleWorkers)
                 .filter(worker -> storedBytes[worker]
-                        < meanLoad
+                        < shareBytes[worker]
                                 * (Arrays.binarySearch(candidates, worker) >= 0 ? 1 - LOAD_TOLERANCE : UNDERLOAD_RATIO))
                 .toArray();
         if (receivers.length == 0) {
@@ -250,15 +322,16 @@ final class PlacementRebalancer {
                 streamMovableSlots().boxed().collect(Collectors.groupingBy(slot -> slots[slot]));
         slotsByWorker.values().forEach(list -> list.sort(Comparator.comparingLong(this::hashOtherReplicas)));
         boolean moved = false;
-        // Donors are first trimmed to the mean, then to the tolerance. The last round is for few, large units.
-        for (double minDonorLoad : new double[] {meanLoad, meanLoad * (1 - LOAD_TOLERANCE), 0}) {
-            double goal = minDonorLoad > 0 ? meanLoad : meanLoad * UNDERLOAD_RATIO;
+        // Donors are first trimmed to their shares, then to the tolerance. The last round is for few, large units.
+        for (double minDonorRatio : new double[] {1, 1 - LOAD_TOLERANCE, 0}) {
             for (int receiver : receivers) {
+                double goal = shareBytes[receiver] * (minDonorRatio > 0 ? 1 : UNDERLOAD_RATIO);
                 List<Integer> donors = Arrays.stream(eligibleWorkers)
                         .boxed()
-                        .sorted(Comparator.comparingLong(worker -> -storedBytes[worker]))
+                        .sorted(Comparator.comparingDouble(worker -> -getExcessBytes(worker)))
                         .toList();
                 for (int donor : donors) {
+                    double minDonorLoad = shareBytes[donor] * minDonorRatio;
                     if (storedBytes[receiver] < goal && storedBytes[donor] > minDonorLoad) {
                         moved |= moveSlots(
                                 slotsByWorker.getOrDefault(donor, List.of()), donor, receiver, minDonorLoad, goal);
@@ -282,6 +355,48 @@ final class PlacementRebalancer {
             }
         }
         return moved;
+    }
+
+    /** A few light workers can be far above their shares while no other is underloaded. Among equal workers there is none. */
+    private int[] listLightWorkers() {
+        double[] weights = WorkerShares.getWeights(eligibleNodes);
+        double meanWeight = Arrays.stream(weights).average().orElse(0);
+        return IntStream.range(0, weights.length)
+                .filter(rank -> weights[rank] * OVERLOAD_RATIO < meanWeight)
+                .map(rank -> eligibleWorkers[rank])
+                .toArray();
+    }
+
+    /** Moves units off {@code donor} until it has its share, beginning with the previous target's moves. Returns whether a unit moved. */
+    private boolean trimWorker(int donor) {
+        List<Integer> donorSlots = streamMovableSlots()
+                .filter(slot -> slots[slot] == donor)
+                .boxed()
+                .sorted(Comparator.comparing((Integer slot) -> isInPreviousTarget(slot / replicaCount, donor))
+                        .thenComparingLong(this::hashOtherReplicas))
+                .toList();
+        int lastReceiver = UNASSIGNED;
+        for (int slot : donorSlots) {
+            if (getExcessBytes(donor) > shareBytes[donor] * LOAD_TOLERANCE) {
+                IntPredicate isSuitable = worker -> worker != UNASSIGNED
+                        && getExcessBytes(worker) < 0
+                        && improvesBalance(worker, slot)
+                        && canReceive(worker, slot);
+                int receiver = IntStream.concat(streamCopyHolders(slot / replicaCount), IntStream.of(lastReceiver))
+                        .filter(isSuitable)
+                        .findFirst()
+                        .orElseGet(() -> Arrays.stream(eligibleWorkers)
+                                .filter(isSuitable)
+                                .boxed()
+                                .min(Comparator.comparingDouble(this::getExcessBytes))
+                                .orElse(UNASSIGNED));
+                if (receiver != UNASSIGNED) {
+                    assignSlot(slot, receiver);
+                    lastReceiver = receiver;
+                }
+            }
+        }
+        return lastReceiver != UNASSIGNED;
     }
 
     private IntStream streamMovableSlots() {
@@ -319,8 +434,13 @@ final class PlacementRebalancer {
         return Arrays.binarySearch(eligibleWorkers, worker) >= 0;
     }
 
+    /** Workers within the slot's size of their shares are balanced. Otherwise the heaviest ones would get every small release. */
     private boolean improvesBalance(int receiver, int slot) {
-        return storedBytes[receiver] + getSlotBytes(slot) < storedBytes[slots[slot]];
+        double donorExcess = getExcessBytes(slots[slot]);
+        double receiverExcess = getExcessBytes(receiver);
+        long bytes = getSlotBytes(slot);
+        return Math.round(donorExcess - receiverExcess) > bytes
+                && Math.round(Math.max(donorExcess, -receiverExcess)) >= bytes;
     }
 
     /** An added replica ignores the free space, because every unit needs one. Its copy then waits for space. */

@@ -1,7 +1,9 @@
 package org.skyshard.cluster.release;
 
+import com.google.common.collect.Maps;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -74,6 +76,12 @@ public record CatalogSnapshot(CatalogRecord catalog, int version) {
                 .filter(release -> !release.getName().equals(catalog.getCurrentName()))
                 .map(ReleaseRecord::getManifestHash)
                 .collect(Collectors.toSet());
+    }
+
+    /** Returns the end, in milliseconds since the epoch, of each failure domain's maintenance that has not ended. */
+    Map<String, Long> mapMaintenanceEnds() {
+        long nowMillis = System.currentTimeMillis();
+        return Maps.filterValues(catalog.getMaintenanceEndMillisMap(), endMillis -> endMillis > nowMillis);
     }
 
     boolean isBaseOfLoad(ReleaseRecord base) {

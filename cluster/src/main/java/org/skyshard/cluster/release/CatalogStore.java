@@ -2,7 +2,10 @@ package org.skyshard.cluster.release;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -48,6 +51,22 @@ public final class CatalogStore {
                 catalog.putUndrainCounts(workerId, catalog.getUndrainCountsOrDefault(workerId, 0) + 1);
             }
             return changed ? List.of(snapshot.createUpdate(catalog)) : List.of();
+        });
+    }
+
+    /** Holds back the repair of a failure domain until {@code end}. A time in the past ends its maintenance. */
+    public void setMaintenanceEnd(String domain, Instant end) {
+        updateCatalog(snapshot -> {
+            Map<String, Long> ends = new HashMap<>(snapshot.mapMaintenanceEnds());
+            ends.remove(domain);
+            if (end.isAfter(Instant.now())) {
+                ends.put(domain, end.toEpochMilli());
+            }
+            return ends.equals(snapshot.catalog().getMaintenanceEndMillisMap())
+                    ? List.of()
+                    : List.of(snapshot.createUpdate(snapshot.catalog().toBuilder()
+                            .clearMaintenanceEndMillis()
+                            .putAllMaintenanceEndMillis(ends)));
         });
     }
 

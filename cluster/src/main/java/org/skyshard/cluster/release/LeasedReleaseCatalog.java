@@ -111,6 +111,10 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
         return lease.getSnapshot().catalog().getDrainingWorkerIdsList().contains(workerId);
     }
 
+    public Set<String> listMaintenanceDomains() {
+        return lease.getSnapshot().mapMaintenanceEnds().keySet();
+    }
+
     @Override
     public PinnedRelease pinRelease(@Nullable String name) {
         if (name != null) {
@@ -232,6 +236,11 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     @Override
     public Set<String> getDrainingWorkerIds() {
         return Set.copyOf(lease.getSnapshot().catalog().getDrainingWorkerIdsList());
+    }
+
+    @Override
+    public Map<String, Long> measureStoredBytes() {
+        return reporter.measureStoredBytes();
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.skyshard.cluster.release;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -67,6 +68,9 @@ public interface ReleaseCatalog {
 
     /** Returns the workers that are draining or drained, live or not. */
     Set<String> getDrainingWorkerIds();
+
+    /** Returns the bytes that the placements of all releases assign to each worker, by its ID. */
+    Map<String, Long> measureStoredBytes();
 
     /** Returns the policy for the workers that are live and draining now. */
     ReplicaPolicy createReplicaPolicy();

@@ -185,8 +185,7 @@ final class ReleaseStager {
                                 : holderIds.stream())
                 .forEachRemaining(holder -> manifest.getReplicatedFiles().stream()
                         .filter(file -> manifest.isOwnFile(file.name()))
-                        .forEach(file ->
-                                services.remoteFiles().copyFile(holder, CatalogFiles.describeFile(file), sources)));
+                        .forEach(file -> copyReplicatedTable(holder, file, sources)));
         ReleaseRecord loading =
                 release.toBuilder().setState(ReleaseState.LOADING.name()).build();
         List<VerifyReplicasResponse> responses = List.of();
@@ -223,6 +222,17 @@ final class ReleaseStager {
                         : ErrorCode.UNAVAILABLE,
                 "release " + manifest.getName() + " is not durable on all replicas: "
                         + String.join("; ", problems.subList(0, Math.min(problems.size(), MAX_REPORTED_PROBLEMS))));
+    }
+
+    /** A holder without space for replicas fetches the file into its reserve when it verifies the release. */
+    private void copyReplicatedTable(NodeInfo holder, StoredFile file, List<NodeInfo> sources) {
+        try {
+            services.remoteFiles().copyFile(holder, CatalogFiles.describeFile(file), sources);
+        } catch (SkyshardException failure) {
+            if (failure.getCode() != ErrorCode.RESOURCE_EXHAUSTED) {
+                throw failure;
+            }
+        }
     }
 
     /**

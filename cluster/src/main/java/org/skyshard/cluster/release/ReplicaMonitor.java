@@ -82,6 +82,10 @@ final class ReplicaMonitor {
                         : ReplicaStatusRequest.newBuilder().setCopyHints(prioritizer.createHints(worker.id())));
     }
 
+    PollResult getLastResult() {
+        return lastResult;
+    }
+
     /** Makes each worker compare its disk with the catalog before it answers. */
     PollResult refreshWorkers() {
         return sendRequests(

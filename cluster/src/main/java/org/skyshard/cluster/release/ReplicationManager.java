@@ -8,11 +8,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.placement.CopyPrioritizer;
 import org.skyshard.cluster.placement.JointUnits;
 import org.skyshard.cluster.placement.MovePlanner;
 import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.placement.RepairHolds;
 import org.skyshard.cluster.placement.ReplicaIndex;
 import org.skyshard.cluster.placement.ReplicaMoves;
 import org.skyshard.cluster.proto.ReleaseRecord;
@@ -64,6 +66,8 @@ final class ReplicationManager {
     private final MaintenanceRoles roles;
     private final Duration repairDelay;
     private final CopyStallDetector stallDetector;
+    private final RepairHolds repairHolds;
+    private RepairHolds.Holds holds = RepairHolds.Holds.NONE;
     private final Map<ReleaseGroup.Key, ReleasePlan> plans = new HashMap<>();
     private CopyPrioritizer prioritizer = new CopyPrioritizer();
     private long nextPollNanos = System.nanoTime();
@@ -81,6 +85,10 @@ final class ReplicationManager {
         this.reporter = reporter;
         store = new CatalogStore(services.metadata());
         repairDelay = services.settings().getValue(NodeSettings.REPAIR_DELAY);
+        repairHolds = new RepairHolds(
+                repairDelay,
+                services.settings().getValue(NodeSettings.REPAIR_OUTAGE_DELAY),
+                services.settings().getValue(NodeSettings.REPAIR_OUTAGE_WORKERS));
         stallDetector = new CopyStallDetector(services.settings().getValue(NodeSettings.REPAIR_STALL_TIMEOUT));
     }
 
@@ -106,10 +114,12 @@ final class ReplicationManager {
         Set<String> drainingIds = Set.copyOf(snapshot.catalog().getDrainingWorkerIdsList());
         prioritizer = new CopyPrioritizer();
         Map<ReleaseGroup.Key, List<ReleaseRecord>> groups = new LinkedHashMap<>();
+        List<Placement> placements = new ArrayList<>();
         boolean isComplete = true;
         for (ReleaseRecord release : snapshot.listCompleteReleases()) {
             isComplete &= runStep(release, () -> {
                 ReplicaMoves moves = catalogFiles.loadMoves(release);
+                placements.add(moves.current());
                 if (release.getParentHash().isEmpty()) {
                     // An unreadable manifest fails here, and so excludes only its own release.
                     var _ = catalogFiles.loadLayout(release);
@@ -125,6 +135,12 @@ final class ReplicationManager {
             });
         }
         plans.keySet().retainAll(groups.keySet());
+        holds = repairHolds.updateHolds(
+                placements,
+                poll.statuses().keySet().stream().map(NodeInfo::id).collect(Collectors.toSet()),
+                drainingIds,
+                snapshot.mapMaintenanceEnds().keySet(),
+                System.nanoTime());
         for (Map.Entry<ReleaseGroup.Key, List<ReleaseRecord>> group : groups.entrySet()) {
             List<ReleaseRecord> releases = group.getValue();
             isComplete &= runStep(releases.getLast(), () -> {
@@ -144,6 +160,11 @@ final class ReplicationManager {
                 }
             });
         }
+        reporter.recordPlan(
+                holds,
+                plans.values().stream()
+                        .mapToLong(plan -> plan.planner.getBlockedBytes())
+                        .sum());
         if (isComplete) {
             roles.recordRound();
         }
@@ -200,12 +221,14 @@ final class ReplicationManager {
         ReplicaMoves planned = plan.planner.planMoves(
                 published,
                 new MovePlanner.Inputs(
-                        plan.group.getUnits().intersectIndexes(indexes), receivers, drainingIds, isSuspended),
+                        plan.group.getUnits().intersectIndexes(indexes), receivers, drainingIds, holds, isSuspended),
                 nowNanos);
         plan.plannedNanos = nowNanos;
         boolean needsCommit = roles.isLeader() && !planned.equals(published);
         plan.settledInputs =
-                planned.equals(published) && !plan.planner.hasIncompleteWorkers() ? comparedInputs : List.of();
+                planned.equals(published) && !plan.planner.hasIncompleteWorkers() && plan.planner.getBlockedBytes() == 0
+                        ? comparedInputs
+                        : List.of();
         boolean hasNewFailure = !plan.publishedFailedIds.containsAll(plan.planner.getFailedIds());
         if (!needsCommit || (!hasNewFailure && nowNanos - plan.nextCommitNanos < 0)) {
             return published;

@@ -2,6 +2,7 @@ package org.skyshard.cluster.release;
 
 import com.google.common.collect.Maps;
 import io.grpc.stub.StreamObserver;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,11 +11,13 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.placement.RepairHolds;
 import org.skyshard.cluster.placement.ReplicaIndex;
 import org.skyshard.cluster.placement.ReplicaMoves;
 import org.skyshard.cluster.placement.ReplicaPolicy;
@@ -39,6 +42,10 @@ final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServic
     private final ReplicaMonitor monitor;
     private final Supplier<CatalogSnapshot> snapshots;
     private volatile ReplicationReport lastReport = ReplicationReport.getDefaultInstance();
+
+    /** The fields of the report that the last plan has set. */
+    private volatile ReplicationReport planReport = ReplicationReport.getDefaultInstance();
+
     private List<Object> lastInputs = List.of();
 
     ReplicationReporter(
@@ -57,6 +64,7 @@ final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServic
                         () -> sumOverReleases(ReleaseReplication::getUnderReplicatedUnitCount));
         services.counters()
                 .registerGauge("units_unavailable", () -> sumOverReleases(ReleaseReplication::getUnavailableUnitCount));
+        services.counters().registerGauge("replica_bytes_blocked", () -> planReport.getBlockedBytes());
         services.counters()
                 .registerGauge("replica_bytes_moving", () -> sumOverReleases(ReleaseReplication::getMovingBytes));
     }
@@ -75,7 +83,9 @@ final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServic
             ReplicationReport report, CatalogSnapshot snapshot, ReplicaMonitor.PollResult poll) {
         ReplicaPolicy policy = new ReplicaPolicy(
                 membership.getWorkers(), Set.copyOf(snapshot.catalog().getDrainingWorkerIdsList())::contains, metadata);
-        ReplicationReport.Builder result = report.toBuilder();
+        ReplicationReport.Builder result =
+                report.toBuilder().mergeFrom(planReport).putAllMaintenanceEndMillis(snapshot.mapMaintenanceEnds());
+        poll.statuses().forEach((node, status) -> result.putAvailableBytes(node.id(), status.getAvailableBytes()));
         for (ReleaseReplication.Builder replication : result.getReleasesBuilderList()) {
             if (replication.getIsUnreadable()) {
                 // A drain waits for this flag, since any worker may hold the release's units.
@@ -105,8 +115,21 @@ final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServic
         return result.build();
     }
 
+    void recordPlan(RepairHolds.Holds holds, long blockedBytes) {
+        planReport = ReplicationReport.newBuilder()
+                .putAllOutageDelayMillis(Maps.transformValues(holds.outageDelays(), Duration::toMillis))
+                .setBlockedBytes(blockedBytes)
+                .build();
+    }
+
     ReplicationReport getLastReport() {
         return lastReport;
+    }
+
+    /** Uses the latest catalog, since the last report may lack a release that has just been loaded. */
+    Map<String, Long> measureStoredBytes() {
+        return updateReport(snapshots.get(), monitor.getLastResult()).getWorkersList().stream()
+                .collect(Collectors.toMap(WorkerReplication::getId, WorkerReplication::getStoredBytes));
     }
 
     /** See {@link ReleaseCatalog#countUnavailableUnits}. */
@@ -136,6 +159,8 @@ final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServic
                 ReplicaStatus status = poll.statuses().getOrDefault(worker, ReplicaStatus.getDefaultInstance());
                 getWorker(workers, worker.id())
                         .setLive(true)
+                        .setWeight(worker.weight())
+                        .setLacksJobSpace(status.getLacksJobSpace())
                         .setReadOnly(status.getReadOnly())
                         .setHungFile(status.getHungFile())
                         .setHasFailedDisk(status.getHasFailedDisk())

@@ -10,12 +10,14 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.skyshard.cluster.archive.ArchivedFiles;
 import org.skyshard.cluster.file.FileInfo;
+import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.release.ReleaseServices;
 import org.skyshard.cluster.setting.NodeSettings;
@@ -30,6 +32,9 @@ final class ReplicaFetcher {
     private final ReleaseServices services;
     private final Consumer<String> invalidationListener;
     private final RateLimiter rateLimiter;
+
+    /** The size of the files that are being fetched, which the free space does not show yet. */
+    private final AtomicLong incomingBytes = new AtomicLong();
 
     /** The source of each running transfer. Guarded by {@code this}. */
     private final Multiset<String> activeSourceIds = HashMultiset.create();
@@ -92,15 +97,32 @@ final class ReplicaFetcher {
 
     private void fetchFile(
             FileInfo file, List<String> preferredIds, ReplicaInventory inventory, int unit, IntConsumer throttle) {
-        if (services.files().isReadOnly()) {
+        LocalFileStore files = services.files();
+        if (files.isReadOnly()) {
             throw new SkyshardException(ErrorCode.RESOURCE_EXHAUSTED, "no disk is writable for " + file.name());
         }
-        if (services.files().restoreFromReadOnlyDisk(file, IoClass.REPAIR)) {
-            return;
+        long otherBytes = incomingBytes.getAndAdd(file.sizeBytes());
+        try {
+            // Replacing a damaged file takes no space for long, and the worker's queries need its replicated tables.
+            long availableBytes = unit == LocalReplica.REPLICATED_TABLES || files.containsFile(file.name())
+                    ? files.getRepairBytes()
+                    : Math.max(0, files.getReplicaBytes() - otherBytes);
+            boolean hasSpace = file.sizeBytes() <= availableBytes;
+            // A read-only disk may have the last replica.
+            if ((hasSpace || preferredIds.isEmpty()) && files.restoreFromReadOnlyDisk(file, IoClass.REPAIR)) {
+                return;
+            }
+            if (!hasSpace) {
+                throw files.createSpaceError("file " + file.name(), file.sizeBytes(), availableBytes);
+            }
+            copyFromSources(file, preferredIds, inventory, unit, throttle);
+        } finally {
+            incomingBytes.addAndGet(-file.sizeBytes());
         }
-        if (services.files().getRepairBytes() < file.sizeBytes()) {
-            throw new SkyshardException(ErrorCode.RESOURCE_EXHAUSTED, "the disk has no space for " + file.name());
-        }
+    }
+
+    private void copyFromSources(
+            FileInfo file, List<String> preferredIds, ReplicaInventory inventory, int unit, IntConsumer throttle) {
         List<NodeInfo> candidates = Lists.newArrayList(services.iteratePeers(preferredIds.stream()));
         Collections.shuffle(candidates);
         Iterator<NodeInfo> fallbacks =

@@ -19,6 +19,8 @@ import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.file.DataDirectory;
+import org.skyshard.cluster.file.DiskBalancer;
+import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.cluster.proto.ReplicaStatus;
@@ -30,6 +32,7 @@ import org.skyshard.cluster.release.CatalogStore;
 import org.skyshard.cluster.release.DroppedFileCollector;
 import org.skyshard.cluster.release.ReleaseServices;
 import org.skyshard.cluster.release.UnknownManifests;
+import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.storage.release.ReleaseManifest;
@@ -44,6 +47,7 @@ final class ReplicaReconciler implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaReconciler.class);
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
     private static final Duration FULL_PASS_INTERVAL = Duration.ofSeconds(30);
+    private static final Duration BALANCING_INTERVAL = Duration.ofSeconds(10);
 
     private final ReleaseServices services;
     private final BooleanSupplier hasFailedDisk;
@@ -63,6 +67,7 @@ final class ReplicaReconciler implements AutoCloseable {
     private final CopyScheduler copies;
     private final ReplicaScrubber scrubber;
     private final SurplusReplicaDeleter deleter;
+    private final BackgroundTask diskBalancing;
     private final Subscription watch;
     private final AtomicLong catalogChangeCount = new AtomicLong();
 
@@ -108,10 +113,7 @@ final class ReplicaReconciler implements AutoCloseable {
         });
         scrubber = new ReplicaScrubber(
                 services,
-                () -> streamFiles()
-                        .filter(ReplicaFile::isVerified)
-                        .map(ReplicaFile::getInfo)
-                        .toList(),
+                () -> firstPassFinished ? Optional.of(listVerifiedFiles()) : Optional.empty(),
                 this::recordDamage,
                 this::scrubCatalogFiles);
         deleter = new SurplusReplicaDeleter(
@@ -123,6 +125,20 @@ final class ReplicaReconciler implements AutoCloseable {
                 () -> collector.findFilesOfUnknownManifests(
                         name -> findFile(name).isPresent()),
                 this::invalidateFile);
+        DiskBalancer balancer = new DiskBalancer(
+                services.files(),
+                services.settings().getValue(NodeSettings.REPAIR_DELETION_DELAY),
+                this::invalidateFile);
+        diskBalancing = new BackgroundTask("disk-balancer", BALANCING_INTERVAL, () -> {
+            // Repair comes first.
+            if (firstPassFinished && services.files().getDiskCount() > 1 && copies.isIdle()) {
+                balancer.balanceDisks(streamAssignedFiles()
+                        .filter(ReplicaFile::isVerified)
+                        .map(ReplicaFile::getInfo)
+                        .toList());
+            }
+        });
+        diskBalancing.start();
         service = new ReplicaService(services, catalogFiles, this, stagedFiles);
         task.start();
         task.requestRun();
@@ -167,6 +183,7 @@ final class ReplicaReconciler implements AutoCloseable {
         watch.close();
         scrubber.close();
         deleter.close();
+        diskBalancing.close();
         task.close();
         copies.close();
     }
@@ -186,6 +203,7 @@ final class ReplicaReconciler implements AutoCloseable {
         ReplicaStatus.Builder status = ReplicaStatus.newBuilder()
                 .setReadOnly(services.files().isReadOnly())
                 .setHasFailedDisk(hadFailedDisk || hasFailedDisk.getAsBoolean() || hasSuspectSurplusReplica())
+                .setLacksJobSpace(services.files().getAvailableBytes() == 0)
                 .setHungFile(services.findHungFile().map(Path::toString).orElse(""));
         inventoriesByHash.values().forEach(inventory -> status.addReleases(inventory.describeReplicas()));
         long fingerprint = Hashing.farmHashFingerprint64()
@@ -195,7 +213,7 @@ final class ReplicaReconciler implements AutoCloseable {
             status.clearReleases();
         }
         return status.setFingerprint(fingerprint)
-                .setAvailableBytes(status.getReadOnly() ? 0 : services.files().getRepairBytes())
+                .setAvailableBytes(status.getReadOnly() ? 0 : services.files().getReplicaBytes())
                 .setHasPendingCopies(copies.hasPendingCopies())
                 .setCopiedBytes(copies.getCopiedBytes())
                 .build();
@@ -273,6 +291,13 @@ final class ReplicaReconciler implements AutoCloseable {
                 .flatMap(inventory -> inventory.getReplicas().stream())
                 .flatMap(replica -> replica.getFiles().stream())
                 .distinct();
+    }
+
+    private List<FileInfo> listVerifiedFiles() {
+        return streamFiles()
+                .filter(ReplicaFile::isVerified)
+                .map(ReplicaFile::getInfo)
+                .toList();
     }
 
     private Stream<ReplicaFile> streamAssignedFiles() {

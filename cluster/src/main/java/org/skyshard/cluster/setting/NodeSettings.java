@@ -45,13 +45,19 @@ public final class NodeSettings {
             TEXT,
             WORKER,
             "none",
-            "Comma-separated absolute paths of existing directories, one on each further disk. The worker uses a subdirectory named by its ID, and spreads new files over these and `--dir` by free space.");
+            "Comma-separated absolute paths of existing directories, one on each further disk. The worker uses a subdirectory named by its ID, and spreads its files over these and `--dir` by free space.");
+    public static final Setting<Double> DISK_JOB_RESERVE_PERCENT = defineSetting(
+            "disk.job_reserve_percent",
+            ofNumbers(0, 100),
+            WORKER,
+            "5",
+            "Space beyond `disk.repair_reserve_percent`, measured alike, that the loads, repairs and moves of releases leave for results and spills.");
     public static final Setting<Double> DISK_REPAIR_RESERVE_PERCENT = defineSetting(
             "disk.repair_reserve_percent",
             ofNumbers(0, 100),
             BOTH,
             "5",
-            "Space beyond `disk.reserved_bytes` that results, spills and loads leave for checkpoints, uploads and repair. It is a share of the node's files plus the disk's free space at the node's start, so other programs' files do not count.");
+            "Space beyond `disk.reserved_bytes` that results and spills leave for checkpoints, uploads and the repair of results and damaged files. It is a share of the node's files plus the disk's free space at the node's start, so other programs' files do not count.");
     public static final Setting<Long> DISK_RESERVED_BYTES = defineSetting(
             "disk.reserved_bytes",
             ofSizes(0),
@@ -126,6 +132,12 @@ public final class NodeSettings {
             COORDINATOR,
             "30m",
             "The interval of the passes that checksum each worker's stored results, at the lowest disk priority.");
+    public static final Setting<Boolean> LOAD_CHECK_SPACE = defineSetting(
+            "load.check_space",
+            BOOLEAN,
+            COORDINATOR,
+            "true",
+            "Whether a new load is refused if a low estimate of its size does not fit. Turn it off for rows that compress to under 40% of their files and values.");
     public static final Setting<Long> LOAD_SEGMENT_BYTES = defineSetting(
             "load.segment_bytes",
             ofSizes(1),
@@ -162,6 +174,12 @@ public final class NodeSettings {
             "The size of one replica of a user's personal tables, unless the quota `max_table_bytes` is set.");
     public static final Setting<Integer> MYDB_TABLES_PER_USER =
             defineSetting("mydb.tables_per_user", ofIntegers(0), COORDINATOR, "200", "Personal tables of one user.");
+    public static final Setting<Double> PLACEMENT_WEIGHT = defineSetting(
+            "placement.weight",
+            SettingType.WEIGHT,
+            WORKER,
+            "the disks' capacity",
+            "The worker's share of the replicas, also given by `--weight`. A weight of 1 equals disks of 1 TiB.");
     public static final Setting<Long> PLANNER_EXCHANGE_BYTES = defineSetting(
             "planner.exchange_bytes",
             ofSizes(1),
@@ -262,6 +280,18 @@ public final class NodeSettings {
             WORKER,
             "10m",
             "How long a moved replica stays for running queries.");
+    public static final Setting<Duration> REPAIR_OUTAGE_DELAY = defineSetting(
+            "repair.outage_delay",
+            ofDurations("0s"),
+            COORDINATOR,
+            "30m",
+            "How long after the start of an outage only units with one replica left are restored.");
+    public static final Setting<Integer> REPAIR_OUTAGE_WORKERS = defineSetting(
+            "repair.outage_workers",
+            ofIntegers(1),
+            COORDINATOR,
+            "3",
+            "How many workers that are down together are an outage.");
     public static final Setting<Duration> REPAIR_STALL_TIMEOUT = defineSetting(
             "repair.stall_timeout",
             ofDurations("1ms"),
@@ -357,13 +387,19 @@ public final class NodeSettings {
             ofSizes(1),
             WORKER,
             "8m",
-            "The read rate of the passes that checksum stored files.");
+            "The least read rate of the passes that checksum stored files.");
     public static final Setting<Duration> SCRUB_INTERVAL = defineSetting(
             "scrub.interval",
             ofDurations("1ms"),
             WORKER,
             "1h",
             "The pause between passes that checksum every replica.");
+    public static final Setting<Duration> SCRUB_PERIOD = defineSetting(
+            "scrub.period",
+            ofDurations("1ms"),
+            WORKER,
+            "14d",
+            "The longest time from the end of one pass to the end of the next. The rate rises to keep it.");
     public static final Setting<Long> STORAGE_DIRECTORY_CACHE = defineSetting(
             "storage.directory_cache",
             ofSizes(0),

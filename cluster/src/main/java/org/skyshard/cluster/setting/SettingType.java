@@ -25,6 +25,16 @@ public record SettingType<T>(String expectedForm, Function<String, T> parser) {
     static final SettingType<URI> SERVER_URL =
             new SettingType<>("an http or https URL without credentials", SettingType::parseServerUrl);
 
+    /** A weight of 1 equals disks of 1 TiB. */
+    public static final double BYTES_PER_WEIGHT = 0x1p40;
+
+    static final SettingType<Double> WEIGHT = restrictValues(
+            "a positive number or size",
+            text -> matchQuantity(text).group(2).isEmpty()
+                    ? Double.parseDouble(text)
+                    : parseBytes(text) / BYTES_PER_WEIGHT,
+            Range.open(0.0, Double.POSITIVE_INFINITY));
+
     private static final Pattern QUANTITY = Pattern.compile("(\\d+(?:\\.\\d+)?) *([a-z]*)");
 
     static SettingType<Integer> ofIntegers(int minimum) {

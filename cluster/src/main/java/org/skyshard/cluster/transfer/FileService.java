@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.file.BlockedReads;
 import org.skyshard.cluster.file.FileBlocks;
 import org.skyshard.cluster.file.FileInfo;
+import org.skyshard.cluster.file.FileStore;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.file.PendingFile;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -223,10 +224,7 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase imple
     private void checkSpace(String name, long requiredBytes, long availableBytes) {
         checkWritable(name);
         if (requiredBytes > availableBytes) {
-            throw new SkyshardException(
-                    ErrorCode.RESOURCE_EXHAUSTED,
-                    "the disk is full: file " + name + " needs " + requiredBytes + " bytes, and " + availableBytes
-                            + " are free outside the reserve");
+            throw store.createSpaceError("file " + name, requiredBytes, availableBytes);
         }
     }
 
@@ -256,7 +254,11 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase imple
                 checkSpace(
                         file.name(),
                         file.sizeBytes(),
-                        ioClass == IoClass.REPAIR ? store.getRepairBytes() : store.getAvailableBytes());
+                        ioClass == IoClass.REPAIR
+                                ? store.getRepairBytes()
+                                : file.name().startsWith(FileStore.RELEASES_PREFIX)
+                                        ? store.getReplicaBytes()
+                                        : store.getAvailableBytes());
                 fetcher.fetchFile(
                         file,
                         request.getSourcesList().stream()

@@ -65,6 +65,7 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
     private final String localNodeId;
     private final MetadataStore metadata;
     private final Predicate<String> isDraining;
+    private final Supplier<Set<String>> maintenanceDomains;
     private final List<Consumer<String>> damageListeners = new CopyOnWriteArrayList<>();
 
     private final HedgedWrites writes = new HedgedWrites();
@@ -74,7 +75,9 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
             Membership membership,
             MetadataStore metadata,
             Predicate<String> isDraining,
+            Supplier<Set<String>> maintenanceDomains,
             String localNodeId) {
+        this.maintenanceDomains = maintenanceDomains;
         this.localNodeId = localNodeId;
         this.remoteFiles = remoteFiles;
         this.membership = membership;
@@ -196,11 +199,27 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
     private boolean canImproveHolders(FileReference reference, List<String> intactIds, int replicaCount) {
         ReplicaPolicy policy = createPolicy();
         int domainCount = policy.countDomains(intactIds);
+        if (domainCount >= 2 && lacksOnlyMaintainedHolders(reference, intactIds)) {
+            return false;
+        }
         return domainCount < policy.countAttainableDomains(replicaCount)
                 || (domainCount >= replicaCount && !intactIds.containsAll(reference.holderIds()))
                 || (policy.isSafe(intactIds, replicaCount)
                         && reference.holderIds().stream()
                                 .anyMatch(id -> isDraining.test(id) || isSuperseded(id, intactIds)));
+    }
+
+    /** Returns whether holders are missing, all in failure domains under maintenance, and none is draining. */
+    private boolean lacksOnlyMaintainedHolders(FileReference reference, List<String> intactIds) {
+        Set<String> domains = maintenanceDomains.get();
+        return !domains.isEmpty()
+                && !intactIds.containsAll(reference.holderIds())
+                && reference.holderIds().stream()
+                        .allMatch(id -> !isDraining.test(id)
+                                && (intactIds.contains(id)
+                                        || KnownWorkers.findDomain(metadata, id)
+                                                .filter(domains::contains)
+                                                .isPresent()));
     }
 
     /** Returns whether {@code holderId} is down, and one of {@code intactIds} is in its failure domain. */

@@ -28,7 +28,7 @@ class PlacementTest {
         return new Random(seed).longs(unitCount, 1_000_000, 4_000_000).toArray();
     }
 
-    private static Map<String, Long> sumStoredBytes(Placement placement, long[] unitBytes) {
+    static Map<String, Long> sumStoredBytes(Placement placement, long[] unitBytes) {
         Map<String, Long> bytes = new HashMap<>();
         IntStream.range(0, unitBytes.length)
                 .forEach(
@@ -55,14 +55,14 @@ class PlacementTest {
         return statistics.getMax() / statistics.getAverage();
     }
 
-    private static long countCopysets(Placement placement) {
+    static long countCopysets(Placement placement) {
         return IntStream.range(0, placement.getUnitCount())
                 .mapToObj(unit -> Set.copyOf(placement.getReplicas(unit)))
                 .distinct()
                 .count();
     }
 
-    private static long countMovedReplicas(Placement before, Placement after) {
+    static long countMovedReplicas(Placement before, Placement after) {
         return IntStream.range(0, before.getUnitCount())
                 .mapToLong(unit -> after.getReplicas(unit).stream()
                         .filter(id -> !before.getReplicas(unit).contains(id))

@@ -24,15 +24,21 @@ final class SimulatedReplicas {
     final Set<String> downIds = new HashSet<>();
     final Set<String> drainingIds = new HashSet<>();
     final Set<String> fullIds = new HashSet<>();
+    final Set<String> maintenanceDomains = new HashSet<>();
+    RepairHolds repairHolds = new RepairHolds(REPAIR_DELAY, Duration.ZERO, 1);
+    RepairHolds.Holds holds = RepairHolds.Holds.NONE;
+    final MovePlanner planner;
     ReplicaMoves moves;
     int copyCount;
 
     private final Map<NodeInfo, BitSet> unitsByWorker = new LinkedHashMap<>();
-    private final MovePlanner planner;
     private long nowNanos;
 
     SimulatedReplicas(long[] unitBytes, List<NodeInfo> workers, int replicationFactor) {
-        Placement placement = PlacementPlanner.createPlacement(unitBytes, workers, replicationFactor);
+        this(unitBytes, workers, PlacementPlanner.createPlacement(unitBytes, workers, replicationFactor));
+    }
+
+    SimulatedReplicas(long[] unitBytes, List<NodeInfo> workers, Placement placement) {
         moves = new ReplicaMoves(placement, placement);
         planner = new MovePlanner(unitBytes, REPAIR_DELAY);
         workers.forEach(this::addWorker);
@@ -79,7 +85,9 @@ final class SimulatedReplicas {
                 .collect(Collectors.toMap(
                         worker -> worker, worker -> fullIds.contains(worker.id()) ? 0 : Long.MAX_VALUE));
         Placement before = moves.current();
-        moves = planner.planMoves(moves, new MovePlanner.Inputs(index, receivers, drainingIds, false), nowNanos);
+        holds = repairHolds.updateHolds(
+                List.of(before), mapLiveDisks().keySet(), drainingIds, maintenanceDomains, nowNanos);
+        moves = planner.planMoves(moves, new MovePlanner.Inputs(index, receivers, drainingIds, holds, false), nowNanos);
         Placement after = moves.current();
         assertThat(IntStream.range(0, before.getUnitCount())
                         .filter(unit -> index.countPlacedReplicas(unit, after) < index.countPlacedReplicas(unit, before)

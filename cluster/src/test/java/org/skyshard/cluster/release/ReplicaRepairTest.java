@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -317,6 +318,73 @@ class ReplicaRepairTest {
         FileStore store = cluster.startNode("worker-0").getFileStore();
         waitUntil(() -> files.stream()
                 .allMatch(file -> store.computeFileInfo(file.name()).equals(CatalogFiles.describeFile(file))));
+    }
+
+    @Test
+    void scrubRaisesItsRateToEndAPassWithinThePeriod() throws IOException {
+        startCluster(2, 2, Map.of("scrub.period", "2s", "scrub.bytes_per_second", "1"));
+        LongAdder counter = cluster.getNode("worker-0").getCounters().getCounter("scrubbed_bytes");
+        waitUntil(() -> counter.sum() >= 2L * UNIT_COUNT * FILE_BYTES);
+    }
+
+    @Test
+    void scrubContinuesAnOverduePassWithoutAPauseAfterARestart() throws IOException {
+        startCluster(2, 2, Map.of());
+        cluster.corruptFile("worker-0", getFileName(0));
+        cluster.stopNode("worker-0");
+        Files.writeString(directory.resolve("worker-0/skyshard-scrub-pass"), "0");
+
+        FileStore store = cluster.startNode("worker-0").getFileStore();
+
+        waitUntil(() -> store.computeFileInfo(getFileName(0))
+                .equals(CatalogFiles.describeFile(manifest.getUnitFiles(0).getFirst())));
+    }
+
+    @Test
+    void repairLeavesTheJobReserveAndContinuesOnAnAddedWorker() throws IOException {
+        startCluster(3, 2, Map.of("repair.delay", "1s", "disk.job_reserve_percent", "100"));
+        cluster.stopNode("worker-0");
+
+        waitUntil(() -> administration.fetchReplicationReport().getBlockedBytes() > 0);
+        assertThat(cluster.getNode("coordinator-0")
+                        .getReplicatedFiles()
+                        .writeOutsideReserve("result", new byte[FILE_BYTES], 2)
+                        .holderIds())
+                .hasSize(2);
+
+        cluster.startNode("worker-3", Map.of("disk.job_reserve_percent", "5"));
+        waitUntil(() -> fetchRelease().getDegradedUnitsCount() == 0
+                && administration.fetchReplicationReport().getBlockedBytes() == 0);
+    }
+
+    /** The repair of another worker shows that the restarted coordinator has planned after the repair delay. */
+    @Test
+    void domainUnderMaintenanceCausesNoRepairAcrossACoordinatorRestart() throws IOException {
+        startCluster(6, 3, Map.of("repair.delay", "1s"));
+        ReplicatedFiles files = cluster.getNode("coordinator-0").getReplicatedFiles();
+        FileReference result = files.writeFile("result", new byte[FILE_BYTES], 3);
+        String maintainedId = result.holderIds().getFirst();
+        String failedId = getPlacement().getWorkerIds().stream()
+                .filter(id -> !result.holderIds().contains(id))
+                .findFirst()
+                .orElseThrow();
+        int[] units = getPlacement().findUnits(maintainedId);
+        administration.setMaintenanceEnd(maintainedId, Instant.now().plus(Duration.ofHours(4)));
+        cluster.stopNode(maintainedId);
+        cluster.stopNode("coordinator-0");
+        files = cluster.startNode("coordinator-0").getReplicatedFiles();
+
+        cluster.stopNode(failedId);
+        waitUntil(() -> getPlacement().findUnits(failedId).length == 0
+                && !fetchRelease().getMoving());
+        assertThat(getPlacement().findUnits(maintainedId)).isEqualTo(units);
+        assertThat(files.maintainFile(result, 3, false).reference()).isEqualTo(result);
+        assertThat(administration.fetchReplicationReport().getMaintenanceEndMillisMap())
+                .containsOnlyKeys(maintainedId);
+
+        administration.setMaintenanceEnd(maintainedId, Instant.now().plusSeconds(1));
+        waitUntil(() -> fetchRelease().getDegradedUnitsCount() == 0);
+        assertThat(files.maintainFile(result, 3, false).reference().holderIds()).doesNotContain(maintainedId);
     }
 
     /** Replaces the file of the probe of worker-0 on {@code disk} by a named pipe without a reader, and returns it. */

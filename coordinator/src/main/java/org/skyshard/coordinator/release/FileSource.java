@@ -162,6 +162,7 @@ final class FileSource implements LoadSource {
     public WritePlan prepareRows(PhaseRunner runner, LoadSettings settings) {
         List<InspectedTable> inspectedTables = inspectFiles(runner, settings);
         InputPlan input = new InputPlan(manifest, inspectedTables, settings, parent, base, runner.getWorkers());
+        runner.declareDemand(input.estimateDemand(options.getReplicationFactor()));
         ChunkMap parentChunks = parent != null
                 ? ChunkMap.fromManifest(parent.getManifest())
                 : base != null && base.sharesUnits() ? ChunkMap.fromManifest(base.getManifest()) : null;

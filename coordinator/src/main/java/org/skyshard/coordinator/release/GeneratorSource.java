@@ -18,6 +18,9 @@ import org.skyshard.storage.release.TableEntries;
 
 /** The synthetic catalog. Its chunk map follows from the model, so nothing is read or shuffled. */
 final class GeneratorSource implements LoadSource {
+    /** The stored size is at least this fraction of the generator's estimate. */
+    private static final double MINIMUM_SIZE_RATIO = 0.8;
+
     private final String release;
     private final LoadOptions options;
     private final GeneratorOptions generatorOptions;
@@ -48,6 +51,8 @@ final class GeneratorSource implements LoadSource {
     @Override
     public WritePlan prepareRows(PhaseRunner runner, LoadSettings settings) {
         double totalBytes = generator.estimateBytes(0, ChunkMap.INDEX_COUNT);
+        runner.declareDemand(new LoadSpace.Demand(
+                MINIMUM_SIZE_RATIO * totalBytes, totalBytes, false, options.getReplicationFactor()));
         long objectBytes = (long) (totalBytes / Math.max(1, generatorOptions.getObjectCount()));
         long chunkBytes = options.getChunkBytes(totalBytes, generator.getTables(), _ -> objectBytes, settings);
         ChunkMap chunks = options.createChunkMap(generator::estimateBytes, chunkBytes, HollisSchema.OVERLAP_DEGREES);

@@ -50,6 +50,12 @@ final class InputPlan {
     /** A bucket of a table without a position fills 1/8 to 1/4 of a chunk, so that a small table has few files. */
     private static final int ID_BUCKETS_PER_CHUNK = 8;
 
+    /** A table is expected to take at least this fraction of its files or of its values, whichever are smaller. */
+    private static final double MINIMUM_SIZE_RATIO = 0.4;
+
+    /** Parquet files are already encoded. */
+    private static final double MINIMUM_PARQUET_SIZE_RATIO = 0.7;
+
     private final LoadSettings settings;
     /** The tables of {@link #inputs}, and then those that a derived load rewrites or extends. */
     private final List<TableSchema> schemas;
@@ -237,6 +243,22 @@ final class InputPlan {
 
     double estimatePartitionedBytes() {
         return estimateBytes(IntStream.concat(findTables(TableKind.PARTITIONED), findTables(TableKind.CHILD)));
+    }
+
+    /** Counts only the rows of the input files. */
+    LoadSpace.Demand estimateDemand(int replicationFactor) {
+        double minimumBytes = 0;
+        double expectedBytes = 0;
+        for (int table = 0; table < inputs.size(); table++) {
+            InspectedTable input = inputs.get(table);
+            double valueBytes = (double) input.getRowCount() * estimateRowBytes(table);
+            boolean isParquet =
+                    input.getSplits().stream().allMatch(split -> split.getName().matches("(?i).*\\.(parquet|parq|pq)"));
+            minimumBytes += Math.min(valueBytes, (double) input.getFileBytes())
+                    * (isParquet ? MINIMUM_PARQUET_SIZE_RATIO : MINIMUM_SIZE_RATIO);
+            expectedBytes += valueBytes;
+        }
+        return new LoadSpace.Demand(minimumBytes, expectedBytes, true, replicationFactor);
     }
 
     private double estimateBytes(IntStream tableIndexes) {

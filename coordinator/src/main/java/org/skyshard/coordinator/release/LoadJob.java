@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -82,6 +83,9 @@ final class LoadJob {
     private final String fingerprint;
     private final LoadProgress progress;
     private boolean wasListed;
+
+    /** Set while the load is new. A load that has begun its work is never refused for its estimated size, since that would drop it. */
+    private boolean checksSpace;
 
     /** Set for a resumed load until an attempt has had a worker. */
     private boolean awaitsFirstWorker;
@@ -161,6 +165,8 @@ final class LoadJob {
                 name,
                 new LoadRecord(directory, directoryGuard.createRecordData(createSettings()), source.getBaseHash()));
         adoptReservation(record);
+        checksSpace = record.directory().equals(directory)
+                && configuration.settings().getValue(NodeSettings.LOAD_CHECK_SPACE);
         return record;
     }
 
@@ -369,6 +375,13 @@ final class LoadJob {
     }
 
     private void runAttempt(String directory, LoadSettings settings, PhaseRunner runner) {
+        runner.setDemandCheck(demand -> {
+            // An inherited placement treats a full worker as down, or names it once it is full.
+            if (checksSpace && source.findInheritedPlacement() == null) {
+                checksSpace = false;
+                runner.measureSpace().checkDemand(name, demand);
+            }
+        });
         ReleaseSource.WrittenRelease written = source.writeRelease(directory, settings, runner);
         if (!hasStartedStaging && !findSafeDirectory().orElse(directory).equals(directory)) {
             throw new SkyshardException(
@@ -416,11 +429,14 @@ final class LoadJob {
                 .mapToLong(worker -> worker.memoryBytes() / worker.coreCount())
                 .min()
                 .orElseThrow(() -> new SkyshardException(ErrorCode.UNAVAILABLE, "no worker is registered"));
+        Map<String, Long> storedBytes = catalog.measureStoredBytes();
         return LoadSettings.newBuilder()
                 .addAllWorkers(workers.stream()
                         .map(worker -> Peer.newBuilder()
                                 .setId(worker.id())
                                 .setFailureDomain(worker.failureDomain())
+                                .setWeight(worker.weight())
+                                .setStoredBytes(storedBytes.getOrDefault(worker.id(), 0L))
                                 .build())
                         .toList())
                 .setCoreCount(workers.stream().mapToInt(NodeInfo::coreCount).sum())

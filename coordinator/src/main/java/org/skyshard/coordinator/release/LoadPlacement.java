@@ -2,10 +2,6 @@ package org.skyshard.coordinator.release;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,34 +18,19 @@ import org.skyshard.ingest.proto.LoadSettings;
 import org.skyshard.ingest.proto.Peer;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.shuffle.Peers;
-import org.skyshard.storage.release.IdKeys;
 
 /** Places a release so that a resumed load keeps the replicas that it has already written. */
 final class LoadPlacement {
     private LoadPlacement() {}
 
-    /** Plans for the workers that the load began with, and substitutes live workers for those that are gone. */
-    static Placement createPlacement(
-            long[] unitBytes, LoadSettings settings, List<NodeInfo> liveWorkers, int replicationFactor) {
-        List<NodeInfo> originalWorkers =
-                settings.getWorkersList().stream().map(Peers::toNodeInfo).toList();
-        Placement original = PlacementPlanner.createPlacement(unitBytes, originalWorkers, replicationFactor);
-        Map<String, String> domains =
-                liveWorkers.stream().collect(Collectors.toMap(NodeInfo::id, NodeInfo::failureDomain));
-        int replicaCount =
-                Math.min(replicationFactor, Set.copyOf(domains.values()).size());
-        if (replicaCount == original.getReplicaCount()
-                && originalWorkers.stream()
-                        .allMatch(worker -> worker.failureDomain().equals(domains.get(worker.id())))) {
-            return original;
-        }
-        Map<List<String>, List<String>> copysets = new HashMap<>();
-        List<List<String>> replicaLists = new ArrayList<>();
-        for (int unit = 0; unit < unitBytes.length; unit++) {
-            replicaLists.add(copysets.computeIfAbsent(
-                    original.getReplicas(unit), replicas -> substituteWorkers(replicas, domains, replicaCount)));
-        }
-        return Placement.fromReplicaLists(replicaLists, domains, replicationFactor);
+    /** Plans for the workers that the load began with, and fits that plan to the present workers and their free space. */
+    static Placement createPlacement(long[] unitBytes, LoadSettings settings, LoadSpace space, int replicationFactor) {
+        Placement planned = PlacementPlanner.createPlacement(
+                unitBytes,
+                settings.getWorkersList().stream().map(Peers::toNodeInfo).toList(),
+                replicationFactor,
+                settings.getWorkersList().stream().collect(Collectors.toMap(Peer::getId, Peer::getStoredBytes)));
+        return new PlacementFitter(planned, unitBytes, space).fitPlacement();
     }
 
     /** Returns whether {@code workers} have a replica of each unit, and a failure domain for each replica of a new file. */
@@ -89,24 +70,6 @@ final class LoadPlacement {
                         .addAllReplicas(listPeers(placement, chunks.getFirst(), workersById))
                         .addAllStoredChunks(chunks)
                         .build())
-                .toList();
-    }
-
-    /** Substitutes by rendezvous hashing, so that a further failure changes no earlier choice. */
-    private static List<String> substituteWorkers(
-            List<String> replicas, Map<String, String> domains, int replicaCount) {
-        int salt = Set.copyOf(replicas).hashCode();
-        Set<String> usedDomains = new HashSet<>();
-        List<String> candidates = new ArrayList<>(replicas);
-        candidates.retainAll(domains.keySet());
-        if (candidates.stream().map(domains::get).distinct().count() < replicaCount) {
-            domains.keySet().stream()
-                    .sorted(Comparator.comparingLong(worker -> IdKeys.getKey(salt + worker)))
-                    .forEach(candidates::add);
-        }
-        return candidates.stream()
-                .filter(worker -> usedDomains.add(domains.get(worker)))
-                .limit(replicaCount)
                 .toList();
     }
 }

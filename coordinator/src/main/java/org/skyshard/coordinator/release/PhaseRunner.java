@@ -27,6 +27,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -80,6 +81,8 @@ final class PhaseRunner {
     private List<NodeInfo> workers = List.of();
     private Set<String> omittedIds = Set.of();
     private long acceptedUnitCount;
+    private Consumer<LoadSpace.Demand> demandCheck = _ -> {};
+    private LoadSpace.Demand demand = new LoadSpace.Demand(0, 0, false, 1);
 
     /** Empty, or a colon and the last error of a worker that did not list its units. */
     private volatile String listingFailure = "";
@@ -107,7 +110,7 @@ final class PhaseRunner {
 
     /** Also omits the workers with a full disk, if {@code isSufficient} accepts the others. */
     void selectWorkers(List<NodeInfo> candidates, Predicate<List<NodeInfo>> isSufficient) {
-        Map<String, UnitSet> listings = listUnits(candidates, Phase.INSPECT);
+        Map<String, UnitSet> listings = listUnits(candidates, Phase.INSPECT, "");
         workers = candidates.stream()
                 .filter(worker -> listings.containsKey(worker.id()))
                 .toList();
@@ -128,7 +131,7 @@ final class PhaseRunner {
 
     /** Returns the candidates that answer now, without those that {@link #selectWorkers} has omitted. */
     List<NodeInfo> listReachableWorkers(List<NodeInfo> candidates) {
-        Set<String> reachable = listUnits(candidates, Phase.INSPECT).keySet();
+        Set<String> reachable = listUnits(candidates, Phase.INSPECT, "").keySet();
         return candidates.stream()
                 .filter(worker -> reachable.contains(worker.id()) && !omittedIds.contains(worker.id()))
                 .toList();
@@ -157,6 +160,28 @@ final class PhaseRunner {
                     ? failure
                     : new SkyshardException(ErrorCode.UNAVAILABLE, failure.getMessage(), failure);
         }
+    }
+
+    /** {@code check} throws to refuse the load. */
+    void setDemandCheck(Consumer<LoadSpace.Demand> check) {
+        demandCheck = check;
+    }
+
+    /** Call this before the rows are read. The later phases leave each worker the space for its share of the replicas. */
+    void declareDemand(LoadSpace.Demand newDemand) {
+        demand = newDemand;
+        demandCheck.accept(newDemand);
+    }
+
+    /** Returns the space of this attempt's workers, with the files that the load has on them. */
+    LoadSpace measureSpace() {
+        return createSpace(listUnitsOfWorkers(Phase.INSPECT, directory));
+    }
+
+    private LoadSpace createSpace(Map<String, UnitSet> listings) {
+        return new LoadSpace(
+                workers,
+                Maps.transformValues(Maps.filterValues(listings, UnitSet::hasDiskUsage), UnitSet::getDiskUsage));
     }
 
     long getAcceptedUnitCount() {
@@ -189,7 +214,9 @@ final class PhaseRunner {
                 .setVerifyChecksums(verifyChecksums)
                 .build();
         long[] fingerprints = UnitFingerprints.computeFingerprints(phaseContext, units);
-        UnitQueues queues = new UnitQueues(units, unitOrder, findReusableUnits(phase, fingerprints));
+        Map<String, UnitSet> listings = listUnitsOfWorkers(phase, "");
+        UnitQueues queues = new UnitQueues(units, unitOrder, findReusableUnits(phase, fingerprints, listings));
+        queues.limitSharedUnits(createSpace(listings).limitUnitCounts(queues.countSharedUnits(), demand));
         ChunkLedger<Output> ledger = new ChunkLedger<>(RoaringBitmap.bitmapOfRange(0, units.size()));
         try (Dispatcher dispatcher = new Dispatcher(phaseContext, units, fingerprints, queues)) {
             dispatcher.startUnits();
@@ -228,15 +255,12 @@ final class PhaseRunner {
     }
 
     /** Returns each worker's finished and running units, and has it discard those of other input. */
-    private Map<String, RoaringBitmap> findReusableUnits(Phase phase, long[] fingerprints) {
-        Map<String, UnitSet> listings = listUnits(workers, phase);
+    private Map<String, RoaringBitmap> findReusableUnits(
+            Phase phase, long[] fingerprints, Map<String, UnitSet> listings) {
         Long2IntOpenHashMap unitsByFingerprint = new Long2IntOpenHashMap(
                 fingerprints, IntStream.range(0, fingerprints.length).toArray());
         Map<String, RoaringBitmap> reusableUnits = new HashMap<>();
         for (NodeInfo worker : workers) {
-            if (!listings.containsKey(worker.id())) {
-                failForLostWorker(worker);
-            }
             RoaringBitmap reusable = reusableUnits.computeIfAbsent(worker.id(), _ -> new RoaringBitmap());
             UnitSet.Builder obsolete = UnitSet.newBuilder().setKey(createKey(phase));
             for (long fingerprint : requireNonNull(listings.get(worker.id())).getFingerprintsList()) {
@@ -254,11 +278,18 @@ final class PhaseRunner {
         return reusableUnits;
     }
 
+    private Map<String, UnitSet> listUnitsOfWorkers(Phase phase, String measuredDirectory) {
+        Map<String, UnitSet> listings = listUnits(workers, phase, measuredDirectory);
+        workers.stream().filter(worker -> !listings.containsKey(worker.id())).forEach(PhaseRunner::failForLostWorker);
+        return listings;
+    }
+
     /** Returns the fingerprints of each worker's units, and omits the workers that do not answer. */
-    private Map<String, UnitSet> listUnits(List<NodeInfo> targets, Phase phase) {
+    private Map<String, UnitSet> listUnits(List<NodeInfo> targets, Phase phase, String measuredDirectory) {
         Map<String, UnitSet> listings = new ConcurrentHashMap<>();
         ListRequest request = ListRequest.newBuilder()
                 .setKey(createKey(phase))
+                .setMeasuredDirectory(measuredDirectory)
                 .addAllWorkerIds(Lists.transform(targets, NodeInfo::id))
                 .build();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {

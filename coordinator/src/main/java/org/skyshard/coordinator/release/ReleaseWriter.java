@@ -102,7 +102,7 @@ final class ReleaseWriter {
                         : LoadPlacement.createPlacement(
                                 unitBytes,
                                 settings,
-                                runner.getWorkers(),
+                                runner.measureSpace(),
                                 source.getOptions().getReplicationFactor());
         workersById = Maps.uniqueIndex(runner.getWorkers(), NodeInfo::id);
         manifest = new ManifestBuilder(

@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import com.google.common.hash.Hasher;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -142,13 +143,7 @@ final class RestoreSource implements ReleaseSource {
                 ? getPlacement(parentHash)
                 : baseManifest != null && manifest.getBase().getSharesUnits()
                         ? getPlacement(baseManifest.getHash()).selectUnits(BaseUnits.mapUnits(baseManifest, manifest))
-                        : LoadPlacement.createPlacement(
-                                IntStream.range(0, manifest.getUnitCount())
-                                        .mapToLong(manifest::getUnitBytes)
-                                        .toArray(),
-                                settings,
-                                runner.getWorkers(),
-                                getReplicationFactor());
+                        : createPlacement(manifest, settings, runner);
         ArchiveListing listing = ArchiveListing.fetchListing(archive, services.metadata());
         runner.runTransfers("restoring files", createTasks(manifest, placement, runner.getWorkers(), listing));
         // The readers may have been restricted during the restore.
@@ -164,6 +159,15 @@ final class RestoreSource implements ReleaseSource {
                                 .setUrl(archive.getUrl())
                                 .setVerifiedModificationMillis(listing.getNewestModificationMillis(manifest)))
                         .build());
+    }
+
+    private Placement createPlacement(ReleaseManifest manifest, LoadSettings settings, PhaseRunner runner) {
+        long[] unitBytes = IntStream.range(0, manifest.getUnitCount())
+                .mapToLong(manifest::getUnitBytes)
+                .toArray();
+        double totalBytes = Arrays.stream(unitBytes).sum();
+        runner.declareDemand(new LoadSpace.Demand(totalBytes, totalBytes, false, getReplicationFactor()));
+        return LoadPlacement.createPlacement(unitBytes, settings, runner.measureSpace(), getReplicationFactor());
     }
 
     /** A file's first worker downloads it, and the others copy it from there. A file of the base is only read, since the archive will count as its replica. */

@@ -18,11 +18,12 @@ import org.skyshard.ingest.proto.UnitRequest;
 
 /**
  * Decides which worker runs each unit of a phase. A unit that a worker has already finished goes to that worker, a unit
- * with replicas goes to one of them, and any other unit goes to the first worker that asks. Not thread-safe.
+ * with replicas goes to one of them, and any other unit goes to the first worker that asks and is below its limit. Not thread-safe.
  */
 final class UnitQueues {
     private final Map<String, Deque<Integer>> workerQueues = new HashMap<>();
     private final Deque<Integer> sharedQueue = new ArrayDeque<>();
+    private final Map<String, Integer> remainingSharedCounts = new HashMap<>();
     private final BitSet takenUnits = new BitSet();
     private final SetMultimap<Integer, String> failedWorkersByUnit = HashMultimap.create();
     private final List<UnitRequest> units;
@@ -35,6 +36,7 @@ final class UnitQueues {
             Deque<Integer> queue = new ArrayDeque<>();
             finished.stream().filter(anyFinished::checkedAdd).forEach(queue::add);
             workerQueues.put(worker, queue);
+            remainingSharedCounts.put(worker, Integer.MAX_VALUE);
         });
         int[] remainingUnits = Arrays.stream(unitOrder)
                 .filter(unit -> !anyFinished.contains(unit))
@@ -61,7 +63,17 @@ final class UnitQueues {
                 return unit;
             }
         }
-        return sharedQueue.poll();
+        return remainingSharedCounts.merge(worker, -1, Integer::sum) >= 0 ? sharedQueue.poll() : null;
+    }
+
+    /** Returns the number of queued units that any worker may run. */
+    int countSharedUnits() {
+        return sharedQueue.size();
+    }
+
+    /** Sets how many of those each worker may take. */
+    void limitSharedUnits(Map<String, Integer> limits) {
+        remainingSharedCounts.putAll(limits);
     }
 
     /** Queues a taken unit first for its replicas on which it has not failed, and returns false if there is none. */

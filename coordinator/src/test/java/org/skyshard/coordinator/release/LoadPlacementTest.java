@@ -23,11 +23,11 @@ class LoadPlacementTest {
     @Test
     void losingWorkersMovesOnlyTheirReplicas() {
         List<NodeInfo> workers = createWorkers(1000, 4);
-        Placement original = LoadPlacement.createPlacement(UNIT_BYTES, createSettings(workers), workers, 3);
+        Placement original = createPlacement(createSettings(workers), workers, 3);
         List<NodeInfo> survivors = workers.subList(10, workers.size());
         Map<String, String> domains =
                 survivors.stream().collect(Collectors.toMap(NodeInfo::id, NodeInfo::failureDomain));
-        Placement resumed = LoadPlacement.createPlacement(UNIT_BYTES, createSettings(workers), survivors, 3);
+        Placement resumed = createPlacement(createSettings(workers), survivors, 3);
         for (int unit = 0; unit < UNIT_BYTES.length; unit++) {
             assertThat(resumed.getReplicas(unit))
                     .containsAll(original.getReplicas(unit).stream()
@@ -43,8 +43,7 @@ class LoadPlacementTest {
     @Test
     void keepsFailureDomainsAfterLosingAWorker() throws IOException {
         List<NodeInfo> workers = createWorkers(12, 4);
-        Placement resumed =
-                LoadPlacement.createPlacement(UNIT_BYTES, createSettings(workers), workers.subList(1, 12), 3);
+        Placement resumed = createPlacement(createSettings(workers), workers.subList(1, 12), 3);
         assertThat(PlacementMessage.parseFrom(resumed.toBytes()).getFailureDomainsList())
                 .containsOnly("host-0", "host-1", "host-2");
     }
@@ -52,12 +51,17 @@ class LoadPlacementTest {
     @Test
     void replicaCountFollowsTheLiveFailureDomains() {
         List<NodeInfo> workers = createWorkers(3, 1);
-        assertThat(LoadPlacement.createPlacement(UNIT_BYTES, createSettings(workers), workers.subList(0, 2), 3)
+        assertThat(createPlacement(createSettings(workers), workers.subList(0, 2), 3)
                         .getReplicaCount())
                 .isEqualTo(2);
-        assertThat(LoadPlacement.createPlacement(UNIT_BYTES, createSettings(workers.subList(0, 1)), workers, 3)
+        assertThat(createPlacement(createSettings(workers.subList(0, 1)), workers, 3)
                         .getReplicaCount())
                 .isEqualTo(3);
+    }
+
+    private static Placement createPlacement(LoadSettings settings, List<NodeInfo> liveWorkers, int replicationFactor) {
+        return LoadPlacement.createPlacement(
+                UNIT_BYTES, settings, new LoadSpace(liveWorkers, Map.of()), replicationFactor);
     }
 
     private static LoadSettings createSettings(List<NodeInfo> workers) {

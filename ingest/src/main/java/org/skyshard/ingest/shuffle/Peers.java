@@ -24,15 +24,16 @@ public final class Peers {
     /** The core count and memory size of the result are placeholders. */
     public static NodeInfo toNodeInfo(Peer peer) {
         return new NodeInfo(
-                peer.getId(),
-                NodeRole.WORKER,
-                peer.getIncarnation(),
-                peer.getHost(),
-                peer.getRpcPort(),
-                peer.getFailureDomain(),
-                1,
-                0,
-                "");
+                        peer.getId(),
+                        NodeRole.WORKER,
+                        peer.getIncarnation(),
+                        peer.getHost(),
+                        peer.getRpcPort(),
+                        peer.getFailureDomain(),
+                        1,
+                        0,
+                        "")
+                .withWeight(peer.getWeight());
     }
 
     public static IngestGrpc.IngestBlockingStub createStub(RpcChannels channels, NodeInfo worker) {

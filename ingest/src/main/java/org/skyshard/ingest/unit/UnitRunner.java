@@ -1,5 +1,6 @@
 package org.skyshard.ingest.unit;
 
+import com.google.common.base.Throwables;
 import io.grpc.Context;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -8,6 +9,7 @@ import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileStore;
+import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.file.RemoteFiles;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.Counters;
@@ -108,12 +110,23 @@ public final class UnitRunner {
             }
             for (FileInfo file : getReleaseFiles(phase.getContext(), result)) {
                 resources.checkCancelled();
+                // The temporary file already occupies its space.
+                if (files.getReplicaBytes() == 0 && !files.containsFile(file.name())) {
+                    throw files.createSpaceError(file.name(), file.sizeBytes(), 0);
+                }
                 files.moveFileDurably(resources.getDirectory().resolve(file.name()), file.name());
             }
             resources.checkCancelled();
             store.addOutput(outputPath, phase.getContext().getKey(), request.getFingerprint());
             counters.getCounter("ingest_units_run").increment();
             return result;
+        } catch (IOException | RuntimeException e) {
+            if (Throwables.getCausalChain(e).stream().anyMatch(LocalFileStore::isDiskFull)) {
+                throw addWorkerId(localNode, files.createSpaceError("unit " + request.getUnit(), 1, 0));
+            } else if (e instanceof SkyshardException failure) {
+                throw addWorkerId(localNode, failure);
+            }
+            throw e;
         } finally {
             memory.release(memory.getReservedBytes());
         }
@@ -144,8 +157,16 @@ public final class UnitRunner {
                     && !Thread.currentThread().isInterrupted()) {
                 files.deleteByPrefix(file.name());
             }
-            throw e;
+            throw addWorkerId(target, e);
         }
+    }
+
+    /** Returns other errors than an exhausted resource unchanged. */
+    private static SkyshardException addWorkerId(NodeInfo worker, SkyshardException failure) {
+        return failure.getCode() != ErrorCode.RESOURCE_EXHAUSTED
+                ? failure
+                : new SkyshardException(
+                        failure.getCode(), "worker " + worker.id() + ": " + failure.getMessage(), failure);
     }
 
     private static UnitResult computeResult(

@@ -27,7 +27,7 @@ import org.skyshard.coordinator.release.LoadRequest;
 import org.skyshard.testing.ProcessCluster;
 
 /**
- * Mixes appends, drains, failed disks and absent workers. Whenever {@code cluster health} succeeds or a drain returns, it destroys what the manual
+ * Mixes appends, drains, failed disks, absent workers, weights and maintenance. Whenever {@code cluster health} succeeds or a drain returns, it destroys what the manual
  * allows, and then compares every row. {@code skyshard.seed} and {@code skyshard.steps} select other and longer runs.
  */
 class MaintenanceFaultTest {
@@ -38,6 +38,8 @@ class MaintenanceFaultTest {
     private enum Scenario {
         FAILED_DISK,
         DRAIN_BESIDE_ABSENT_WORKER,
+        CHANGE_OF_WEIGHTS,
+        DRAIN_DURING_MAINTENANCE,
         APPEND_BESIDE_ABSENT_WORKER,
         APPEND_DURING_DRAIN
     }
@@ -67,7 +69,7 @@ class MaintenanceFaultTest {
             publishVersion();
             client.fetchRows("CREATE TABLE mydb.snapshot_rows AS SELECT * FROM object");
             awaitHealth();
-            for (int step = 0; step < Integer.getInteger("skyshard.steps", 2); step++) {
+            for (int step = 0; step < Integer.getInteger("skyshard.steps", 4); step++) {
                 List<String> workerIds = new ArrayList<>(cluster.listNodeIds(NodeRole.WORKER));
                 Collections.shuffle(workerIds, random);
                 Scenario scenario = Scenario.values()[
@@ -98,6 +100,26 @@ class MaintenanceFaultTest {
                 cluster.stopNodes(faultyId);
                 publishVersion();
                 drainAndDestroyWorker(drainedId);
+            }
+            case CHANGE_OF_WEIGHTS -> {
+                for (String workerId : List.of(faultyId, drainedId)) {
+                    cluster.stopNodes(workerId);
+                    cluster.restartNode(
+                            workerId, Map.of("placement.weight", workerId.equals(faultyId) ? "1m" : "1000t"));
+                }
+                publishVersion();
+                // The replicas may still be moving.
+                awaitHealth();
+            }
+            case DRAIN_DURING_MAINTENANCE -> {
+                runClusterCommand("maintenance", "start", "--domain=" + faultyId, "--for=4h")
+                        .getSuccessfulOutput();
+                cluster.stopNodes(faultyId);
+                publishVersion();
+                assertThat(runClusterCommand("health").output()).contains(faultyId + " is under maintenance");
+                cluster.restartNodes(faultyId);
+                drainAndDestroyWorker(drainedId);
+                runClusterCommand("maintenance", "end", "--domain=" + faultyId).getSuccessfulOutput();
             }
             case APPEND_BESIDE_ABSENT_WORKER -> {
                 cluster.killNodes(faultyId);
