@@ -11,6 +11,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -90,19 +91,54 @@ class LongLightCurveTest {
             "REGR_SLOPE(%s, %s)",
             "REGR_COUNT(%s, %s)");
 
+    /** {@code $v} is a value, and {@code $w} a window. */
+    private static final List<String> WINDOW_CALLS = List.of(
+            "LAG($v) OVER ($w)",
+            "LEAD($v, 3) OVER ($w)",
+            "ROW_NUMBER() OVER ($w)",
+            "RANK() OVER ($w)",
+            "AVG($v) OVER ($w ROWS BETWEEN 2 PRECEDING AND 2 FOLLOWING)",
+            "SUM($v) OVER ($w)",
+            "STDDEV_SAMP($v) OVER ($w ROWS BETWEEN 9 PRECEDING AND 1 PRECEDING)");
+
+    private static final List<String> ORDER_KEYS =
+            List.of("d.mjd", "d.mjd", "d.mjd DESC", "d.visit_id", "v.seeing", "FLOOR(d.mjd / 40)", "SQRT(d.mjd)");
+
     static LongStream listSeeds() {
         return LongStream.range(0, Integer.getInteger("light_curve.rounds", 4));
     }
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void givesTheResultsOfShuffledRows(long seed) {
+    void aggregatesAsShuffledRows(long seed) {
         Random random = new Random(seed);
-        InMemoryRelease release = createRelease(random, seed % 2 == 1);
+        verifyQueries(
+                createRelease(random, seed % 2 == 1, false),
+                random,
+                QUERY_COUNT,
+                LongLightCurveTest::createSimilarQueries);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void ordersAndJoinsAsShuffledRows(long seed) {
+        Random random = new Random(seed);
+        verifyQueries(
+                createRelease(random, seed % 2 == 1, true),
+                random,
+                36,
+                _ -> Stream.generate(() -> createCurveQuery(random))
+                        .limit(random.nextInt(1, 6))
+                        .toList());
+    }
+
+    /** Verifies the first query of each list that {@code generator} returns, in a pass with the others. */
+    private static void verifyQueries(
+            InMemoryRelease release, Random random, int queryCount, Function<Random, List<String>> generator) {
         InMemoryRelease reference = createShuffledRelease(release, random);
         Map<FaultInjectingRunner.Fault, Integer> faultCounts = new EnumMap<>(FaultInjectingRunner.Fault.class);
-        for (int index = 0; index < QUERY_COUNT; index++) {
-            List<String> statements = createSimilarQueries(random);
+        for (int index = 0; index < queryCount; index++) {
+            List<String> statements = generator.apply(random);
             List<QueryPlan> plans = statements.stream()
                     .map(sql -> new Planner(PlannerOptions.DEFAULT)
                             .plan(sql, release.createPlanningContext(2))
@@ -148,6 +184,42 @@ class LongLightCurveTest {
         return statements;
     }
 
+    /** Returns a window, a join of light curves with their own statistics, or an aggregate of distinct or extreme rows. */
+    private static String createCurveQuery(Random random) {
+        String keys = random.nextBoolean() ? "d.object_id" : "d.object_id, d.band";
+        String value = choose(random, VALUES);
+        String source =
+                " FROM detection AS d LEFT JOIN object AS o ON o.object_id = d.object_id LEFT JOIN visit AS v ON v.visit_id = d.visit_id";
+        String filter = chooseSome(random, CONDITIONS, 3).stream()
+                .map(condition -> " AND " + condition)
+                .collect(Collectors.joining("", " WHERE TRUE", ""));
+        return switch (random.nextInt(7)) {
+            case 0, 1 ->
+                "SELECT d.object_id, COUNT(*), SUM(d.flux - s.mean)" + source
+                        + " JOIN (SELECT %s, AVG(flux) AS mean FROM detection AS d GROUP BY %1$s HAVING MAX(flux) > 150) AS s ON s.object_id = d.object_id"
+                                .formatted(keys)
+                        + (keys.contains("band") ? " AND s.band = d.band" : "")
+                        + (random.nextBoolean() ? " AND d.flux > s.mean" : "")
+                        + filter + " GROUP BY 1";
+            case 2 ->
+                "SELECT %s, COUNT(DISTINCT d.object_id) FILTER (WHERE %s), COUNT(DISTINCT o.tract)"
+                                .formatted(choose(random, KEYS), choose(random, CONDITIONS))
+                        + source + filter + " GROUP BY 1";
+            case 3 ->
+                "SELECT %s, ARG_MAX(d.mjd, %s), ARG_MIN(d.flux, %2$s)".formatted(keys, value) + source + filter
+                        + " GROUP BY " + keys;
+            default ->
+                "SELECT d.object_id, d.visit_id, "
+                        + choose(random, WINDOW_CALLS)
+                                .replace("$v", value)
+                                .replace(
+                                        "$w",
+                                        "PARTITION BY %s ORDER BY %s, d.visit_id"
+                                                .formatted(keys, choose(random, ORDER_KEYS)))
+                        + source + filter;
+        };
+    }
+
     /** With {@code countsGroups}, a second aggregate by object relies on the first one's clusters. */
     private static String createQuery(
             List<String> calls, List<String> keys, List<String> conditions, boolean countsGroups) {
@@ -182,7 +254,10 @@ class LongLightCurveTest {
     }
 
     /** One light curve overflows a cell. With {@code hasOutliers}, a few values have extreme magnitudes, and a few integers are NULL. */
-    private static InMemoryRelease createRelease(Random random, boolean hasOutliers) {
+    private static InMemoryRelease createRelease(Random random, boolean hasOutliers, boolean hasDistinctVisits) {
+        int visitCount = hasDistinctVisits ? 700 : 62;
+        List<Integer> visitOrder =
+                new ArrayList<>(IntStream.range(0, visitCount).boxed().toList());
         List<List<Object>> objects = new ArrayList<>();
         List<List<Object>> detections = new ArrayList<>();
         for (long id = 0; id < 64; id++) {
@@ -192,23 +267,24 @@ class LongLightCurveTest {
                 objects.add(Arrays.asList(
                         id, id % 13 == 0 ? null : (float) meanFlux, id % 17 == 0 ? null : random.nextInt(5)));
             }
-            int count = id == 1 ? 12_000 : id % 9 == 0 ? (int) id % 2 : random.nextInt(700);
+            Collections.shuffle(visitOrder, random);
+            int count = id == 1 && !hasDistinctVisits ? 12_000 : id % 9 == 0 ? (int) id % 2 : random.nextInt(700);
             for (int index = 0; index < count; index++) {
-                int visit = random.nextInt(62);
+                int visit = hasDistinctVisits ? visitOrder.get(index) : random.nextInt(visitCount);
                 boolean isOutlier = hasOutliers && random.nextInt(1500) == 0;
                 detections.add(Arrays.asList(
                         id,
                         visit,
                         // The bands of an appended light curve start again.
                         List.of("g", "r", "i").get(index * (id % 4 == 0 ? 6 : 3) / count % 3),
-                        60_000 + visit * 17.03,
+                        60_000 + visit * (hasDistinctVisits ? 1.503 : 17.03),
                         createFlux(random, id == 1 ? 1023 : meanFlux, isOutlier),
                         index % 50 == 0 ? 2f : id == 1 ? 3.99f : random.nextFloat(0.5f, 4),
                         id == 1 ? 7 : isOutlier ? Integer.MIN_VALUE + index : random.nextInt(9),
                         isOutlier && random.nextBoolean() ? null : random.nextInt(8) / 6));
             }
         }
-        List<List<Object>> visits = IntStream.range(0, 60)
+        List<List<Object>> visits = IntStream.range(0, visitCount - 2)
                 .mapToObj(visit -> Arrays.<Object>asList(
                         visit, visit == 9 ? null : random.nextDouble(0.5, 1.5), visit < 30 ? "g" : "r"))
                 .toList();

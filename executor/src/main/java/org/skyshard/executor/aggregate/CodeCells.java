@@ -46,8 +46,9 @@ final class CodeCells {
     /** Returns null if no encoded column determines the keys, or the dense cache of the table is faster. */
     @Nullable
     CodeBatch assignCells(RowBatch batch, boolean prefersPacking, ArrayLease lease) {
-        DictionaryFunctions keys =
-                batch instanceof DictionaryFunctions.Source source ? source.findDictionaryFunctions(keyColumns) : null;
+        DictionaryFunctions keys = batch instanceof DictionaryFunctions.Source source
+                ? source.findDictionaryFunctions(keyColumns, table.getGroupCount() > 0 && !table.hasDenseCache())
+                : null;
         if (keys == null) {
             return null;
         }

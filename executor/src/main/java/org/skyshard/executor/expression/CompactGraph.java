@@ -113,6 +113,12 @@ final class CompactGraph extends NodeCopier {
         }
 
         @Override
+        public @Nullable DictionaryCodes requestCodes() {
+            source.keepCodes();
+            return findCodes();
+        }
+
+        @Override
         public @Nullable DictionaryCodes findCodes() {
             DictionaryCodes all = codes == null ? source.findCodes() : null;
             if (all != null) {

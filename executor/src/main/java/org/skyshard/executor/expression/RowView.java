@@ -152,14 +152,19 @@ public class RowView implements RowBatch, DictionaryFunctions.Source {
     }
 
     @Override
-    public @Nullable DictionaryFunctions findDictionaryFunctions(List<Integer> columnIndexes) {
+    public @Nullable DictionaryCodes requestCodes(int index) {
+        return columns[index].requestCodes();
+    }
+
+    @Override
+    public @Nullable DictionaryFunctions findDictionaryFunctions(List<Integer> columnIndexes, boolean requestsCodes) {
         Node input = columns[columnIndexes.getFirst()].findSoleInput();
         for (int index : columnIndexes) {
             if (columns[index].findSoleInput() != input) {
                 return null;
             }
         }
-        DictionaryCodes codes = input == null ? null : input.findCodes();
+        DictionaryCodes codes = input == null ? null : requestsCodes ? input.requestCodes() : input.findCodes();
         if (codes == null) {
             return null;
         }

@@ -169,7 +169,7 @@ final class ViewBuffer extends NodeCopier {
     Node copyInput(InputNode source) {
         sources.add(source);
         InputNode copy = (InputNode) graph.getInputNode(sources.size() - 1, source.type);
-        copy.usesCodes = true;
+        copy.setBufferedSource(source);
         inputBuffers.add(copy.buffer);
         return copy;
     }

@@ -5,21 +5,29 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.executor.aggregate.clustered.Clusters;
+import org.skyshard.executor.aggregate.input.ConstantKeyRuns;
 import org.skyshard.executor.hash.GroupTable;
+import org.skyshard.executor.kernel.RunExpander;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.RowSelection;
+import org.skyshard.executor.operator.Selection;
 import org.skyshard.executor.spill.RowCopier;
 import org.skyshard.plan.IntervalOverlap;
 import org.skyshard.plan.Join;
 
 /** Right rows grouped by key. Without keys there is one group, which makes a nested loop join. */
 final class HashJoinTable implements JoinTable {
+    /** The mean selected rows of a run from which expanding the right columns is faster than gathering both sides. */
+    private static final int MINIMUM_RUN_LENGTH = 16;
+
     private final JoinDefinition definition;
     private final Batch rows;
     private final GroupTable groups;
@@ -167,6 +175,57 @@ final class HashJoinTable implements JoinTable {
             emitter.addRanges(foundRows, groupedRows, starts, ends, foundCount);
         }
 
+        @Override
+        public RunJoinBatch.@Nullable Matches findRunMatches(RowBatch left, ArrayLease lease) {
+            Selection selection = left.getSelection();
+            boolean hasUniqueKeys = offsets.length == 0
+                    && rows.rowCount() > 0
+                    && !definition.getLeftKeys().isEmpty();
+            RowBatch.Runs keyRuns = hasUniqueKeys && selection.getCount() >= MINIMUM_RUN_LENGTH
+                    ? ConstantKeyRuns.findRuns(left, definition.getLeftKeys(), lease)
+                    : null;
+            if (keyRuns == null) {
+                return null;
+            }
+            Clusters clusters = Clusters.createFromRuns(keyRuns, selection, left.getRowCount(), lease);
+            int count = clusters.getCount();
+            if ((long) MINIMUM_RUN_LENGTH * count > selection.getCount()) {
+                return null;
+            }
+            int[] rightRows = lease.takeInts(count);
+            lookup.findRows(
+                    RowCopier.viewColumns(left, definition.getLeftKeys()), clusters.firstRows(), count, rightRows);
+            rejectNulls(left, clusters.firstRows(), count, rightRows);
+            long[] matchedRuns = lease.takeZeroLongs(Bitmaps.getWordCount(count));
+            for (int run = 0; run < count; run++) {
+                if (rightRows[run] == GroupTable.ABSENT) {
+                    rightRows[run] = 0;
+                } else {
+                    Bitmaps.set(matchedRuns, run);
+                }
+            }
+            int[] runOffsets = lease.copyInts(clusters.firstRows(), 0, count);
+            runOffsets[0] = 0;
+            runOffsets[count] = left.getRowCount();
+            long[] matchedRows = new RunExpander(RowSelection.getIdentity(count), runOffsets, count)
+                    .expandBits(matchedRuns, lease.takeLongs(Bitmaps.getWordCount(left.getRowCount())));
+            return new RunJoinBatch.Matches(
+                    new RowSelection(lease).setIntersection(selection, matchedRows, left.getRowCount()),
+                    new RunExpander(rightRows, runOffsets, count));
+        }
+
+        /** Removes the group of each of {@code leftRows} that has a NULL which must not match. */
+        private void rejectNulls(RowBatch left, int[] leftRows, int count, int[] leftGroups) {
+            for (int columnIndex : nullRejectingColumns) {
+                ColumnVector column = left.getColumn(columnIndex);
+                for (int index = 0; index < count; index++) {
+                    if (column.isNull(leftRows[index])) {
+                        leftGroups[index] = GroupTable.ABSENT;
+                    }
+                }
+            }
+        }
+
         private void narrowRanges(IntervalIndex index, RowBatch left, int foundCount) {
             IntervalOverlap overlap = definition.node().getJoin().getOverlap();
             DoubleColumn minimum = (DoubleColumn) left.getColumn(overlap.getLeftMinimum());
@@ -201,14 +260,7 @@ final class HashJoinTable implements JoinTable {
             } else if (!findByRunAndCode(keys, selectedRows, count)) {
                 lookup.findRows(keys, selectedRows, count, groupIds);
             }
-            for (int columnIndex : nullRejectingColumns) {
-                ColumnVector column = left.getColumn(columnIndex);
-                for (int index = 0; index < count; index++) {
-                    if (column.isNull(selectedRows[index])) {
-                        groupIds[index] = GroupTable.ABSENT;
-                    }
-                }
-            }
+            rejectNulls(left, selectedRows, count, groupIds);
             int foundCount = 0;
             for (int index = 0; index < count; index++) {
                 int group = groupIds[index];

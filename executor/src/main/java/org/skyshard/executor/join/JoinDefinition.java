@@ -66,6 +66,13 @@ public record JoinDefinition(
                 MAXIMUM_STAGE_VALUE_COUNT / stageJoinCount / columnCount, MINIMUM_PAIR_COUNT, Batch.TARGET_ROW_COUNT);
     }
 
+    /** Returns true if the output for a left batch of {@code rowCount} rows may be a {@link RunJoinBatch}. */
+    boolean mayExpandRightRows(int rowCount) {
+        return type == JoinType.INNER
+                && (long) rowCount * (leftTypes.size() + rightTypes.size())
+                        <= MAXIMUM_STAGE_VALUE_COUNT / stageJoinCount;
+    }
+
     List<Integer> getLeftKeys() {
         return node.getJoin().getLeftKeysList();
     }

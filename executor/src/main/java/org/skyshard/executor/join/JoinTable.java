@@ -1,6 +1,8 @@
 package org.skyshard.executor.join;
 
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
 
 /** The right rows of a join, indexed in memory. Thread-safe. */
@@ -14,5 +16,10 @@ public interface JoinTable {
     interface PairFinder {
         /** Adds the pairs of the selected left rows, in ascending order of the left row. */
         void findPairs(RowBatch left, PairEmitter emitter);
+
+        /** Returns the same pairs, in arrays of the lease, or null unless long runs of left rows match at most one right row each. */
+        default RunJoinBatch.@Nullable Matches findRunMatches(RowBatch left, ArrayLease lease) {
+            return null;
+        }
     }
 }

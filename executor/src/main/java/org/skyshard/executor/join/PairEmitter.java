@@ -9,6 +9,7 @@ import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.expression.ExpressionEvaluator;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.RowSelection;
@@ -57,6 +58,9 @@ public final class PairEmitter {
 
     /** Joins a left batch with a table that holds all the right rows. */
     public void joinBatch(RowBatch left, JoinTable table, JoinTable.PairFinder finder) {
+        if (definition.mayExpandRightRows(left.getRowCount()) && tryJoinRuns(left, table, finder)) {
+            return;
+        }
         int wordCount = Bitmaps.getWordCount(left.getRowCount());
         if (ownMatchedLeftRows.length < wordCount) {
             ownMatchedLeftRows = new long[wordCount];
@@ -182,6 +186,24 @@ public final class PairEmitter {
         }
         emitPairs(outerPairs);
         pairs.releaseSources();
+    }
+
+    private boolean tryJoinRuns(RowBatch left, JoinTable table, JoinTable.PairFinder finder) {
+        try (ArrayLease lease = new ArrayLease()) {
+            RunJoinBatch.Matches matches = finder.findRunMatches(left, lease);
+            if (matches == null) {
+                return false;
+            }
+            try (RunJoinBatch joined = new RunJoinBatch(definition, left, table, matches)) {
+                RowBatch output = condition == null || matches.selection().getCount() == 0
+                        ? joined
+                        : new SubsetRowBatch(joined, condition.filter(joined));
+                if (output.getSelection().getCount() > 0) {
+                    downstream.consume(output);
+                }
+            }
+            return true;
+        }
     }
 
     private static void fillAscending(int[] rows, int offset, int firstRow, int count) {

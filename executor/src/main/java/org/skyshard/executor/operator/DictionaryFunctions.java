@@ -16,8 +16,9 @@ public record DictionaryFunctions(DictionaryCodes codes, Evaluator evaluator) {
 
     /** A {@link RowBatch} that has the expressions of its columns. */
     public interface Source {
-        /** Returns null unless the dictionary codes of one input column determine all of {@code columnIndexes}, which is not empty. */
+        /** Returns null unless the dictionary codes of one input column determine all of {@code columnIndexes}, which is not empty.
+         * Without {@code requestsCodes}, only a column whose codes are decoded anyway counts. */
         @Nullable
-        DictionaryFunctions findDictionaryFunctions(List<Integer> columnIndexes);
+        DictionaryFunctions findDictionaryFunctions(List<Integer> columnIndexes, boolean requestsCodes);
     }
 }

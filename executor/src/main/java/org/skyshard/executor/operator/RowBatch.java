@@ -71,6 +71,11 @@ public interface RowBatch {
         return null;
     }
 
+    /** As {@link #findDictionaryCodes}, for a view's column, which may be computed. An entry may be NULL. */
+    default @Nullable DictionaryCodes requestCodes(int index) {
+        return null;
+    }
+
     /** Returns {@link #findDictionaryCodes} as masks, if the column is stored in that form. */
     default @Nullable CodeMasks findCodeMasks(int index) {
         return null;

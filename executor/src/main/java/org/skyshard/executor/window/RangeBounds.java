@@ -3,11 +3,17 @@ package org.skyshard.executor.window;
 import com.google.common.math.LongMath;
 import java.math.BigDecimal;
 import java.util.function.IntBinaryOperator;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorOperators;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DecimalColumn;
 import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.executor.aggregate.input.OrderedKeys;
+import org.skyshard.executor.aggregate.input.RealValues;
+import org.skyshard.executor.aggregate.input.ValueKernels;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.plan.Literal;
 import org.skyshard.plan.SortKey;
 import org.skyshard.plan.WindowCall;
@@ -22,8 +28,14 @@ final class RangeBounds {
      */
     static int[] computeBounds(WindowCall.Bound bound, int side, OrderedRows ordered) {
         SortKey key = ordered.getOrderKeys().getFirst();
-        IntBinaryOperator comparator =
-                createRowComparator(bound, key, ordered.getBatch().getColumn(key.getColumn()));
+        ColumnVector column = ordered.getBatch().getColumn(key.getColumn());
+        int[] realBounds = RealValues.isSupported(column) && !key.getDescending()
+                ? computeRealBounds(bound, side, column, ordered)
+                : null;
+        if (realBounds != null) {
+            return realBounds;
+        }
+        IntBinaryOperator comparator = createRowComparator(bound, key, column);
         int[] rows = ordered.getRows();
         int[] offsets = ordered.getPartitions().offsets();
         int[] bounds = new int[ordered.getCount()];
@@ -38,6 +50,52 @@ final class RangeBounds {
             }
         }
         return bounds;
+    }
+
+    /** As {@link #computeBounds}, for an ascending REAL or DOUBLE key. Returns null if a value or the offset is not finite. */
+    private static int @Nullable [] computeRealBounds(
+            WindowCall.Bound bound, int side, ColumnVector column, OrderedRows ordered) {
+        double shift = getRealShift(bound.getOffset(), bound.getKind() == WindowCall.Bound.Kind.PRECEDING);
+        int[] offsets = ordered.getPartitions().offsets();
+        int[] bounds = new int[ordered.getCount()];
+        try (ArrayLease lease = new ArrayLease()) {
+            double[] values = ordered.getInputRows().gatherDoubles(column, lease);
+            for (int partition = 0; partition < ordered.getPartitions().count(); partition++) {
+                int start = offsets[partition];
+                int end = offsets[partition + 1];
+                // NULL and the infinities are sorted to the ends.
+                if (start < end && !Double.isFinite(values[start] + values[end - 1] + shift)) {
+                    return null;
+                }
+                for (int i = start, position = start; i < end; i++) {
+                    position = skipLesserValues(values, position, end, values[i] + shift, side > 0);
+                    bounds[i] = position;
+                }
+            }
+        }
+        return bounds;
+    }
+
+    /** Counts a vector of the ascending values at a time, since a scalar loop would end with a mispredicted branch. */
+    private static int skipLesserValues(double[] values, int start, int end, double limit, boolean skipsEqual) {
+        int position = start;
+        int skippedCount;
+        do {
+            DoubleVector vector = DoubleVector.fromArray(ValueKernels.DOUBLES, values, position);
+            long isSkipped = skipsEqual
+                    ? vector.compare(VectorOperators.LE, limit).toLong()
+                    : vector.lt(limit).toLong();
+            skippedCount = Math.min(Long.numberOfTrailingZeros(~isSkipped), end - position);
+            position += skippedCount;
+        } while (skippedCount == ValueKernels.LANES);
+        return position;
+    }
+
+    private static double getRealShift(Literal offset, boolean subtracted) {
+        return (subtracted ? -1 : 1)
+                * (offset.hasDoubleValue()
+                        ? offset.getDoubleValue()
+                        : toDecimal(offset).doubleValue());
     }
 
     /** Returns a function that compares its first row with the bound of its second row, in window order. */
@@ -55,10 +113,7 @@ final class RangeBounds {
     private static IntBinaryOperator createComparator(ColumnVector column, Literal offset, boolean subtracted) {
         int sign = subtracted ? -1 : 1;
         if (column instanceof DoubleColumn || column instanceof FloatColumn) {
-            double shift = sign
-                    * (offset.hasDoubleValue()
-                            ? offset.getDoubleValue()
-                            : toDecimal(offset).doubleValue());
+            double shift = getRealShift(offset, subtracted);
             return (other, current) ->
                     Double.compare(getDouble(column, other) + 0.0, getDouble(column, current) + shift + 0.0);
         }

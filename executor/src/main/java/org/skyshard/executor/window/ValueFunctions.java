@@ -147,17 +147,52 @@ final class ValueFunctions {
             shiftArray(source, shift, shifted, position -> shifted[position] = Double.NaN);
             return ordered.scatterValues(new DoubleColumn(shifted));
         }
+        int[] rows = ordered.getRows();
+        int rowCount = ordered.getBatch().getRowCount();
+        if (values instanceof FloatColumn(float[] column)) {
+            float[] shifted = ordered.getLease().takeFloats(rowCount);
+            shiftValues(column, rows, count, shift, shifted);
+            visitMissingPositions(shift, position -> shifted[rows[position]] = Float.NaN);
+            return new FloatColumn(shifted);
+        }
+        if (values instanceof DoubleColumn(double[] column)) {
+            double[] shifted = ordered.getLease().takeDoubles(rowCount);
+            shiftValues(column, rows, count, shift, shifted);
+            visitMissingPositions(shift, position -> shifted[rows[position]] = Double.NaN);
+            return new DoubleColumn(shifted);
+        }
         int[] sourceRows = ordered.getLease().takeInts(count);
         shiftArray(ordered.getRows(), shift, sourceRows, position -> sourceRows[position] = NO_ROW);
         return ordered.scatterValues(values, sourceRows);
     }
 
-    /** Both arrays are indexed by position. {@code nullWriter} receives each position whose source is outside its partition. */
+    private static void shiftValues(float[] values, int[] rows, int count, int shift, float[] output) {
+        int targetOffset = Math.max(0, -shift);
+        int sourceOffset = Math.max(0, shift);
+        for (int i = 0, length = count - Math.abs(shift); i < length; i++) {
+            output[rows[targetOffset + i]] = values[rows[sourceOffset + i]];
+        }
+    }
+
+    private static void shiftValues(double[] values, int[] rows, int count, int shift, double[] output) {
+        int targetOffset = Math.max(0, -shift);
+        int sourceOffset = Math.max(0, shift);
+        for (int i = 0, length = count - Math.abs(shift); i < length; i++) {
+            output[rows[targetOffset + i]] = values[rows[sourceOffset + i]];
+        }
+    }
+
+    /** Both arrays are indexed by position. {@code nullWriter} receives the {@linkplain #visitMissingPositions missing ones}. */
     private <T> void shiftArray(T source, int shift, T target, IntConsumer nullWriter) {
         int count = ordered.getCount();
         if (Math.abs(shift) < count) {
             System.arraycopy(source, Math.max(0, shift), target, Math.max(0, -shift), count - Math.abs(shift));
         }
+        visitMissingPositions(shift, nullWriter);
+    }
+
+    /** Visits each position whose source is outside its partition. */
+    private void visitMissingPositions(int shift, IntConsumer nullWriter) {
         int[] offsets = ordered.getPartitions().offsets();
         for (int partition = 0; partition < ordered.getPartitions().count(); partition++) {
             if (Math.abs(shift) == 1) {

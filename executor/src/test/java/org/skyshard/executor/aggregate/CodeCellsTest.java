@@ -47,7 +47,7 @@ class CodeCellsTest {
         }
 
         @Override
-        public DictionaryFunctions findDictionaryFunctions(List<Integer> columnIndexes) {
+        public DictionaryFunctions findDictionaryFunctions(List<Integer> columnIndexes, boolean requestsCodes) {
             return new DictionaryFunctions(codes, (entries, entryCount) -> {
                 evaluatedEntryCount.addAndGet(entryCount);
                 return List.of(Vectors.copyRange(entries, 0, entryCount));

@@ -12,6 +12,7 @@ import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.aggregate.input.InputRows;
+import org.skyshard.executor.aggregate.input.KeyKernels;
 import org.skyshard.executor.aggregate.input.OrderedBytes;
 import org.skyshard.executor.aggregate.input.OrderedKeys;
 import org.skyshard.executor.aggregate.state.StateReader;
@@ -89,7 +90,7 @@ final class ArgExtremumAccumulator implements Accumulator {
                 : new long[rows.getCount()];
         Int2ObjectMap<Datum> longKeys = new Int2ObjectOpenHashMap<>();
         Int2ObjectMap<Datum> longValues = new Int2ObjectOpenHashMap<>();
-        grouping.visitPositions((group, position) -> {
+        Grouping.PositionVisitor adder = (group, position) -> {
             if (Bitmaps.isSet(valid, position)
                     && (keys[group] == null
                             || Integer.signum(Long.compare(keyWords[position], keys[group].word)) * direction >= 0)) {
@@ -99,7 +100,28 @@ final class ArgExtremumAccumulator implements Accumulator {
                         encodeDatum(keyType, keyColumn, row, longKeys),
                         encodeDatum(valueType, valueColumn, row, longValues));
             }
-        });
+        };
+        if (OrderedKeys.isSupported(keyType) && grouping.hasRuns() && !grouping.hasShortRuns()) {
+            visitRunExtrema(keyWords, valid, grouping, adder, lease);
+        } else {
+            grouping.visitPositions(adder);
+        }
+    }
+
+    /** Visits the positions of each run that have its best valid key, and possibly invalid ones. */
+    private void visitRunExtrema(
+            long[] keyWords, long[] valid, Grouping grouping, Grouping.PositionVisitor visitor, ArrayLease lease) {
+        long[] maskedKeys = lease.takeLongs(grouping.getCount());
+        KeyKernels.maskKeys(keyWords, grouping.getCount(), valid, direction > 0 ? 0 : -1, Long.MIN_VALUE, maskedKeys);
+        for (int run = 0; run < grouping.getRunCount(); run++) {
+            int end = grouping.getRunEnds()[run];
+            long best = KeyKernels.findMaximum(maskedKeys, grouping.getRunStarts()[run], end);
+            for (int position = KeyKernels.findKey(maskedKeys, grouping.getRunStarts()[run], end, best);
+                    position < end;
+                    position = KeyKernels.findKey(maskedKeys, position + 1, end, best)) {
+                visitor.visitPosition(grouping.getRunGroups()[run], position);
+            }
+        }
     }
 
     @Override

@@ -34,15 +34,14 @@ public final class CellGroups {
     /** Finds the groups of {@code cells[start, end)}, of which at most {@code maximumNewCount} distinct ones are unknown. */
     void resolveCells(int[] cells, int start, int end, int maximumNewCount, KeyInserter inserter) {
         IntArrayList newPositions = new IntArrayList();
-        for (int position = start; position < end; position++) {
+        for (int position = findUnknownCell(cells, start, end);
+                position < end;
+                position = findUnknownCell(cells, position + 1, end)) {
             int cell = cells[position];
-            if (groups[cell] == GroupTable.ABSENT) {
-                groups[cell] = 0;
-
-                newPositions.add(position);
-                if (newPositions.size() == maximumNewCount) {
-                    break;
-                }
+            groups[cell] = 0;
+            newPositions.add(position);
+            if (newPositions.size() == maximumNewCount) {
+                break;
             }
         }
         if (!newPositions.isEmpty()) {
@@ -51,6 +50,15 @@ public final class CellGroups {
                 groups[cells[newPositions.getInt(i)]] = newGroups[i];
             }
         }
+    }
+
+    /** A loop without a store or a call is unrolled. */
+    private int findUnknownCell(int[] cells, int start, int end) {
+        int position = start;
+        while (position < end && groups[cells[position]] != GroupTable.ABSENT) {
+            position++;
+        }
+        return position;
     }
 
     int[] getGroups() {

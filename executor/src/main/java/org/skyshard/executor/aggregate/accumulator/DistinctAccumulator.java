@@ -7,20 +7,25 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
+import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DecimalColumn;
 import org.skyshard.common.vector.IntColumn;
+import org.skyshard.common.vector.LongColumn;
 import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.aggregate.input.Indexes;
 import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.input.OrderedBytes;
 import org.skyshard.executor.aggregate.input.OrderedKeys;
+import org.skyshard.executor.aggregate.input.Segments;
 import org.skyshard.executor.aggregate.state.GroupedKeys;
 import org.skyshard.executor.aggregate.state.StateReader;
 import org.skyshard.executor.aggregate.state.StateWriter;
 import org.skyshard.executor.hash.CachedGroupTable;
 import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.executor.operator.RowSelection;
+import org.skyshard.executor.operator.Selection;
 import org.skyshard.plan.AggregateCall;
 
 /** Passes the first occurrence of each combination of group and arguments to another accumulator. */
@@ -30,6 +35,8 @@ final class DistinctAccumulator implements ValueRetainingAccumulator {
 
     /** The copies of shorter values are reserved only for the largest group, so that ordinary strings do not spill earlier. */
     private static final int MINIMUM_LONG_VALUE_BYTES = 256;
+
+    private static final int SAMPLED_ROW_COUNT = 16;
 
     private final List<DataType> argumentTypes;
     private final Accumulator delegate;
@@ -71,16 +78,14 @@ final class DistinctAccumulator implements ValueRetainingAccumulator {
         for (ColumnVector argument : arguments) {
             rows.excludeNulls(argument, valid);
         }
-        int[] indexes = rows.getRows();
-        int[] groupIds = grouping.getGroupIds();
-        int[] validRows = lease.takeInts(rows.getCount());
-        int[] validGroups = lease.takeInts(rows.getCount());
-        int validCount = 0;
-        for (int i = 0; i < rows.getCount(); i++) {
-            validRows[validCount] = indexes[i];
-            validGroups[validCount] = groupIds[i];
-            validCount += (int) (valid[i >>> 6] >>> i) & 1;
+        if (startsWithRepeats(arguments.getFirst(), rows)) {
+            excludeRepeats(arguments, rows, grouping, valid, lease);
         }
+        Selection positions = new RowSelection(lease).setBitmap(valid, rows.getCount());
+        int validCount = positions.getCount();
+        int[] validRows =
+                Indexes.gatherElements(rows.getRows(), positions.getRows(), validCount, lease.takeInts(validCount));
+        int[] validGroups = grouping.gatherGroups(positions, lease);
         List<ColumnVector> columns = new ArrayList<>();
         for (ColumnVector argument : arguments) {
             columns.add(Vectors.gather(argument, validRows, validCount));
@@ -151,6 +156,36 @@ final class DistinctAccumulator implements ValueRetainingAccumulator {
                 + delegate.getRetainedBytes()
                 + (long) Long.BYTES * shortValueBytes.length
                 + STATE_COPY_COUNT * (longValueBytes + largestGroupBytes);
+    }
+
+    /** Returns true if an integer argument seems to have runs, as a parent ID has. */
+    private static boolean startsWithRepeats(ColumnVector argument, InputRows rows) {
+        if (!(argument instanceof LongColumn || argument instanceof IntColumn)
+                || rows.getCount() <= SAMPLED_ROW_COUNT) {
+            return false;
+        }
+        int repeatCount = 0;
+        for (int position = 0; position < SAMPLED_ROW_COUNT; position++) {
+            long key = OrderedKeys.encodeValue(argument, rows.getRow(position));
+            repeatCount += key == OrderedKeys.encodeValue(argument, rows.getRow(position + 1)) ? 1 : 0;
+        }
+        return 2 * repeatCount > SAMPLED_ROW_COUNT;
+    }
+
+    /** Clears the positions in {@code valid} whose predecessor is valid, and has the same group and arguments. */
+    private static void excludeRepeats(
+            List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
+        int count = rows.getCount();
+        int wordCount = Bitmaps.getWordCount(count);
+        long[] changes = lease.takeZeroLongs(wordCount + 1);
+        arguments.forEach(argument -> Segments.markChanges(argument, rows, changes));
+        grouping.markGroupChanges(changes);
+        long previousWord = 0;
+        for (int word = 0; word < wordCount; word++) {
+            long bits = valid[word];
+            valid[word] = bits & (changes[word] | ~(bits << 1 | previousWord >>> 63));
+            previousWord = bits;
+        }
     }
 
     private void insertPendingRows() {

@@ -2,10 +2,14 @@ package org.skyshard.executor.aggregate.accumulator;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.Prefetch;
 import org.skyshard.executor.aggregate.input.Indexes;
+import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.input.Segments;
 import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.executor.operator.RowSelection;
 import org.skyshard.executor.operator.Selection;
 
 /**
@@ -180,6 +184,19 @@ public final class Grouping {
                 selectedCount,
                 lease.takeInts(selectedCount));
         return cells.length > 0 ? Indexes.gatherElements(cellGroups, elements, selectedCount, elements) : elements;
+    }
+
+    /** Sets the bit of each position whose group may differ from that of the previous one. The runs must not overlap. */
+    void markGroupChanges(long[] changes) {
+        for (int run = 0; run < runCount; run++) {
+            Bitmaps.set(changes, runStarts[run]);
+        }
+        if (!hasRuns()) {
+            Segments.markChanges(
+                    new IntColumn(cells.length > 0 ? cells : getGroupIds(), null),
+                    InputRows.createFromSelection(RowSelection.createAll(count), count),
+                    changes);
+        }
     }
 
     /** Visits every pair of a group and one of its positions. For the rare paths. */

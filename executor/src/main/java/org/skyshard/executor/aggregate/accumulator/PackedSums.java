@@ -88,11 +88,11 @@ final class PackedSums {
             int length = Math.min(BLOCK_LENGTH, batch.count - start);
             if (hasLowDigits) {
                 PackKernels.packPairs(values, squares, start, length, valid, exponent, addends, lowDigits, packed);
-                RowSumAdder.scatterDigits(lowDigits, length, batch.cells, start, lowSums);
+                PackKernels.scatterPairs(addends, lowDigits, length, batch.cells, start, words, lowSums);
             } else {
                 PackKernels.packFloats(values.floats(), start, length, valid, exponent, addends, packed);
+                RowSumAdder.scatterDigits(addends, length, batch.cells, start, words);
             }
-            RowSumAdder.scatterDigits(addends, length, batch.cells, start, words);
             if ((start + length) % SEGMENT_LENGTH == 0 || start + length == batch.count) {
                 finishSegment(batch, start & -SEGMENT_LENGTH);
             }

@@ -23,6 +23,7 @@ import org.skyshard.executor.aggregate.state.GroupedKeys;
 import org.skyshard.executor.aggregate.state.StateReader;
 import org.skyshard.executor.aggregate.state.StateWriter;
 import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.executor.operator.CompressKernels;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.RowSelection;
@@ -45,6 +46,9 @@ final class PercentileAccumulator implements ValueRetainingAccumulator {
     private final DataType type;
     private GroupedKeys values = new GroupedKeys();
     private int capacity;
+
+    /** The number of keys when each group was last sorted, which then serves all fractions. */
+    private int sortedKeyCount;
 
     PercentileAccumulator(DataType type) {
         this.type = type;
@@ -199,6 +203,24 @@ final class PercentileAccumulator implements ValueRetainingAccumulator {
     private void appendBySorting(
             AggregateCall call, int[] groups, int count, Segments segments, ColumnBuilder results) {
         long[] keys = values.getKeys();
+        if (segments.getPositionCount() != sortedKeyCount) {
+            sortGroups(keys, segments);
+            sortedKeyCount = segments.getPositionCount();
+        }
+        for (int i = 0; i < count; i++) {
+            int start = segments.offsets()[groups[i]];
+            int size = segments.offsets()[groups[i] + 1] - start;
+            if (size == 0) {
+                results.appendNull();
+                continue;
+            }
+            PercentileRanks ranks = PercentileRanks.computeRanks(call, size);
+            appendPercentile(
+                    call, type, ranks, keys[start + (int) ranks.lower()], keys[start + (int) ranks.upper()], results);
+        }
+    }
+
+    private static void sortGroups(long[] keys, Segments segments) {
         int keyCount = segments.getPositionCount();
         try (ArrayLease lease = new ArrayLease()) {
             RowBatch batch = new SubsetRowBatch(
@@ -211,22 +233,9 @@ final class PercentileAccumulator implements ValueRetainingAccumulator {
                             segments,
                             lease)
                     .rows();
-            for (int i = 0; i < count; i++) {
-                int start = segments.offsets()[groups[i]];
-                int size = segments.offsets()[groups[i] + 1] - start;
-                if (size == 0) {
-                    results.appendNull();
-                    continue;
-                }
-                PercentileRanks ranks = PercentileRanks.computeRanks(call, size);
-                appendPercentile(
-                        call,
-                        type,
-                        ranks,
-                        keys[order[start + (int) ranks.lower()]],
-                        keys[order[start + (int) ranks.upper()]],
-                        results);
-            }
+            long[] sorted = lease.takeLongs(keyCount);
+            CompressKernels.gatherValues(keys, order, keyCount, sorted, 0);
+            System.arraycopy(sorted, 0, keys, 0, keyCount);
         }
     }
 

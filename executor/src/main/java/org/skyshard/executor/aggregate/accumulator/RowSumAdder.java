@@ -18,12 +18,32 @@ final class RowSumAdder extends SumAdder {
     void addDigits(int digitCount, int exponent, int highBitCount, ExactSums sums) {
         for (int index = 0; index < digitCount; index++) {
             int limbIndex = sums.getLimbIndex(exponent) - index;
-            if (Long.bitCount(SumKernels.findNonzeroDigits(digits[index], 0)) <= SPARSE_DIGITS_PER_WORD) {
+            if (isSparse(digits[index])) {
                 addSparseDigits(digits[index], limbIndex, sums);
+            } else if (index + 1 < digitCount
+                    && !isSparse(digits[index + 1])
+                    && sums.reserveHeadroom(blockLength, LIMB_BITS)) {
+                addDigitPairs(index++, limbIndex, sums);
             } else {
                 addDenseDigits(digits[index], limbIndex, index == 0 ? highBitCount : LIMB_BITS, sums);
             }
         }
+    }
+
+    private static boolean isSparse(long[] values) {
+        return Long.bitCount(SumKernels.findNonzeroDigits(values, 0)) <= SPARSE_DIGITS_PER_WORD;
+    }
+
+    /** Adds the digits at {@code index} and the next ones, for which the sums have headroom. */
+    private void addDigitPairs(int index, int limbIndex, ExactSums sums) {
+        long[] highLimb = sums.getLimb(limbIndex);
+        long[] lowLimb = sums.getLimb(limbIndex - 1);
+        if (blockStart == 0) {
+            grouping.prefetchStates(highLimb);
+            grouping.prefetchStates(lowLimb);
+        }
+        PackKernels.scatterPairs(
+                digits[index], digits[index + 1], blockLength, grouping.getGroupIds(), blockStart, highLimb, lowLimb);
     }
 
     private void addSparseDigits(long[] values, int limbIndex, ExactSums sums) {

@@ -57,6 +57,17 @@ public final class KeyKernels {
         return maximum.reduceLanes(VectorOperators.MAX);
     }
 
+    /** Returns the first index in [start, end) that has {@code key}, or an index from {@code end} on. */
+    public static int findKey(long[] keys, int start, int end, long key) {
+        for (int i = start; i < end; i += LANES) {
+            long matches = LongVector.fromArray(LONGS, keys, i).eq(key).toLong();
+            if (matches != 0) {
+                return i + Long.numberOfTrailingZeros(matches);
+            }
+        }
+        return end;
+    }
+
     /** The scalar form of {@link #findMaximum}. */
     public static long findMaximumOfFew(long[] keys, int start, int end) {
         long greatest = Long.MIN_VALUE;

@@ -68,7 +68,7 @@ public final class LaneMasks {
     }
 
     /** Returns the values with {@code replacement} in the lanes whose bit is clear. */
-    static LongVector replaceLanes(LongVector values, long bits, long replacement) {
+    public static LongVector replaceLanes(LongVector values, long bits, long replacement) {
         return HAS_MASK_REGISTERS
                 ? LongVector.broadcast(LONGS, replacement).blend(values, VectorMask.fromLong(LONGS, bits))
                 : values.bitwiseBlend(replacement, loadClearLanes(bits));

@@ -46,6 +46,10 @@ public final class SegmentSorter {
                 && areIncreasing(values, input, segments)) {
             return new SortedRows(rows, false);
         }
+        int[] codeOrder = CodeSorter.sortSegments(batch, key, rows, segments, lease);
+        if (codeOrder != null) {
+            return new SortedRows(codeOrder, false);
+        }
         int[] sorted = lease.copyInts(rows, 0, count);
         if (column instanceof BytesColumn || column instanceof DecimalColumn) {
             IntArrayList ranges = new IntArrayList();

@@ -110,7 +110,8 @@ public record Segments(int[] offsets, int count) {
         }
     }
 
-    private static void markChanges(ColumnVector key, InputRows rows, long[] starts) {
+    /** Sets the bit of each position after the first whose key differs from the previous one. The bitmap has one word to spare. */
+    public static void markChanges(ColumnVector key, InputRows rows, long[] starts) {
         int count = rows.getCount();
         if (key instanceof BytesColumn strings) {
             markStringChanges(strings, rows.getRows(), count, starts);

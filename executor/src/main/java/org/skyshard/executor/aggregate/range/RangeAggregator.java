@@ -6,8 +6,6 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.common.vector.DoubleColumn;
-import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.aggregate.accumulator.Accumulator;
 import org.skyshard.executor.aggregate.accumulator.Grouping;
@@ -15,6 +13,7 @@ import org.skyshard.executor.aggregate.accumulator.RealPercentiles;
 import org.skyshard.executor.aggregate.accumulator.StateDefinition;
 import org.skyshard.executor.aggregate.input.Indexes;
 import org.skyshard.executor.aggregate.input.InputRows;
+import org.skyshard.executor.aggregate.input.RealValues;
 import org.skyshard.executor.aggregate.input.Segments;
 import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.operator.ArrayLease;
@@ -110,15 +109,11 @@ public final class RangeAggregator {
             intervals.finishFrames();
             return tree.computeResults();
         }
-        if (frames.size() == 1 && commonStates == null && isFloatingPointExtremum(batch)) {
-            InputRows input = InputRows.createFromBatchRows(batch, rows, count);
-            return FrameExtrema.computeExtrema(
-                    batch.getColumn(call.getArgumentColumns(0)),
-                    call.getFunction() == AggregateFunction.MIN,
-                    input,
-                    definition.applyFilter(batch, input, lease),
-                    frames.getFirst(),
-                    lease);
+        ColumnVector statelessResults = frames.size() == 1 && commonStates == null
+                ? aggregateWithoutStates(batch, rows, frames.getFirst(), lease)
+                : null;
+        if (statelessResults != null) {
+            return statelessResults;
         }
         FrameKind kind = classifyFrames(frames);
         int groupsPerRow = 1 + 2 * frames.size();
@@ -195,13 +190,23 @@ public final class RangeAggregator {
         return Vectors.gather(results, lastPositions, count);
     }
 
-    private boolean isFloatingPointExtremum(RowBatch batch) {
-        if ((call.getFunction() != AggregateFunction.MIN && call.getFunction() != AggregateFunction.MAX)
-                || call.hasStateColumn()) {
-            return false;
+    /** Returns null unless {@link FrameExtrema} or {@link FrameSums} can evaluate the call. */
+    private @Nullable ColumnVector aggregateWithoutStates(RowBatch batch, int[] rows, Ranges frames, ArrayLease lease) {
+        AggregateFunction function = call.getFunction();
+        boolean isExtremum = function == AggregateFunction.MIN || function == AggregateFunction.MAX;
+        boolean isSum = function == AggregateFunction.SUM || function == AggregateFunction.AVG;
+        if ((!isExtremum && !isSum) || call.hasStateColumn()) {
+            return null;
         }
         ColumnVector column = batch.getColumn(call.getArgumentColumns(0));
-        return column instanceof FloatColumn || column instanceof DoubleColumn;
+        if (!RealValues.isSupported(column)) {
+            return null;
+        }
+        InputRows input = InputRows.createFromBatchRows(batch, rows, frames.starts().length);
+        long[] valid = definition.applyFilter(batch, input, lease);
+        return isExtremum
+                ? FrameExtrema.computeExtrema(column, function == AggregateFunction.MIN, input, valid, frames, lease)
+                : FrameSums.computeSums(column, function == AggregateFunction.AVG, input, valid, frames, lease);
     }
 
     /** Returns true if the positions form segments, and each frame is a prefix of its position's segment. */

@@ -226,7 +226,9 @@ public final class ExpressionGraph {
         if ((isCostly || node.type == DataType.BOOLEAN)
                 && maximumDictionaryBytes > 0
                 && node.findSoleInput() instanceof InputNode column) {
-            column.usesCodes |= isCostly;
+            if (isCostly) {
+                column.keepCodes();
+            }
             node.dictionaryResults = new DictionaryResults(node, isCostly);
             dictionaryResults.add(node.dictionaryResults);
         }

@@ -32,8 +32,10 @@ public final class InputNode extends Node {
 
     public final int columnIndex;
 
-    /** Whether an expression of this column has {@link DictionaryResults}. */
-    public boolean usesCodes;
+    /** Whether an operator or an expression with {@link DictionaryResults} reads this column's codes. */
+    private boolean usesCodes;
+
+    private @Nullable InputNode bufferedSource;
 
     private int denseReadCount;
     private long nextMaskBatchNumber;
@@ -82,6 +84,26 @@ public final class InputNode extends Node {
     @Override
     public @Nullable DictionaryCodes findCodes() {
         return usesCodes ? graph.getInput().findDictionaryCodes(columnIndex) : null;
+    }
+
+    @Override
+    public @Nullable DictionaryCodes requestCodes() {
+        keepCodes();
+        return findCodes();
+    }
+
+    /** Makes this node read a buffer of the rows of {@code source}, which has codes if that has. */
+    public void setBufferedSource(InputNode source) {
+        bufferedSource = source;
+        usesCodes = true;
+    }
+
+    /** Makes the column provide its dictionary codes, where it has some. */
+    public void keepCodes() {
+        usesCodes = true;
+        if (bufferedSource != null) {
+            bufferedSource.keepCodes();
+        }
     }
 
     @Override

@@ -63,6 +63,17 @@ public class KernelNode extends Node {
         return isMaskedTest() ? Operation.SIMD_NANOS : nanosPerRow;
     }
 
+    /** The entries are this node's {@link DictionaryResults}, so they may be NULL. */
+    @Override
+    public @Nullable DictionaryCodes requestCodes() {
+        DictionaryCodes codes = dictionaryResults == null || soleInput == null ? null : soleInput.requestCodes();
+        if (codes == null || dictionaryResults == null) {
+            return null;
+        }
+        ColumnVector results = dictionaryResults.findResults(codes.entries(), codes.entryCount(), graph.getRowCount());
+        return results == null ? null : new DictionaryCodes(codes.codes(), results, codes.entryCount());
+    }
+
     /** The new kernel computes the same values from other nodes. */
     public final void replaceKernel(Kernel newKernel, Node[] newInputs) {
         kernel = newKernel;

@@ -190,6 +190,11 @@ public abstract class Node {
         return null;
     }
 
+    /** As {@link #findCodes}, for an operator. The column keeps its dictionary from now on, also in the buffers of its rows. */
+    public @Nullable DictionaryCodes requestCodes() {
+        return null;
+    }
+
     /** Returns the codes of an input column in the current batch, if they are stored as masks. */
     public @Nullable CodeMasks findCodeMasks() {
         return null;

@@ -2,19 +2,11 @@ package org.skyshard.executor.expression.graph;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.common.vector.Bitmaps;
-import org.skyshard.common.vector.BooleanColumn;
-import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.common.vector.DecimalColumn;
-import org.skyshard.common.vector.DoubleColumn;
-import org.skyshard.common.vector.FloatColumn;
-import org.skyshard.common.vector.IntColumn;
-import org.skyshard.common.vector.LongColumn;
+import org.skyshard.executor.kernel.RunExpander;
 import org.skyshard.executor.kernel.VectorBuffer;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch.Runs;
-import org.skyshard.executor.operator.RunKernels;
 import org.skyshard.executor.operator.SelectedRuns;
 import org.skyshard.executor.operator.Selection;
 
@@ -93,41 +85,7 @@ public final class ParentMapping {
 
     /** Returns each child row's value in a vector of the parent's batch. Requires {@link #hasParents}. */
     ColumnVector expandValues(ColumnVector source, VectorBuffer output) {
-        int rowCount = runOffsets[runCount];
-        int capacity = rowCount + RunKernels.SPARE_ROW_COUNT;
-        return switch (source) {
-            case DoubleColumn(double[] values) ->
-                new DoubleColumn(
-                        RunKernels.expandValues(values, runParents, runOffsets, runCount, output.getDoubles(capacity)));
-            case FloatColumn(float[] values) ->
-                new FloatColumn(
-                        RunKernels.expandValues(values, runParents, runOffsets, runCount, output.getFloats(capacity)));
-            case IntColumn(int[] values, long[] nulls) ->
-                new IntColumn(expandInts(values, output.getInts(capacity)), expandNulls(nulls));
-            case LongColumn(long[] values, long[] nulls) ->
-                new LongColumn(expandLongs(values, output.getLongs(capacity)), expandNulls(nulls));
-            case DecimalColumn(long[] high, long[] low, long[] nulls) ->
-                new DecimalColumn(
-                        expandLongs(high, new long[capacity]),
-                        expandLongs(low, output.getLongs(capacity)),
-                        expandNulls(nulls));
-            case BytesColumn column ->
-                new BytesColumn(expandInts(column.codes(), output.getInts(capacity)), column.dictionary());
-            case BooleanColumn(long[] values, long[] nulls) ->
-                new BooleanColumn(expandBits(values, output.getBitmap(rowCount)), expandNulls(nulls));
-        };
-    }
-
-    private int[] expandInts(int[] values, int[] target) {
-        return RunKernels.expandValues(values, runParents, runOffsets, runCount, target);
-    }
-
-    private long[] expandLongs(long[] values, long[] target) {
-        return RunKernels.expandValues(values, runParents, runOffsets, runCount, target);
-    }
-
-    private long @Nullable [] expandNulls(long @Nullable [] nulls) {
-        return nulls == null ? null : expandBits(nulls, Bitmaps.allocate(runOffsets[runCount]));
+        return new RunExpander(runParents, runOffsets, runCount).expandValues(source, output);
     }
 
     private void reserveRuns(int count) {
@@ -135,9 +93,5 @@ public final class ParentMapping {
             runParents = Arrays.copyOf(runParents, 2 * count);
             runOffsets = Arrays.copyOf(runOffsets, 2 * count + 1);
         }
-    }
-
-    private long[] expandBits(long[] parentBits, long[] childBits) {
-        return RunKernels.expandBits(parentBits, runParents, runOffsets, runCount, childBits);
     }
 }
