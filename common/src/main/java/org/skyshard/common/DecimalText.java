@@ -1,7 +1,7 @@
 package org.skyshard.common;
 
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
-import com.google.common.base.CharMatcher;
+import ch.randelshofer.fastdoubleparser.JavaFloatParser;
 import java.math.BigDecimal;
 
 /** Parses decimal numbers in linear time. The constructor of BigDecimal takes quadratic time, and cannot be cancelled. */
@@ -10,20 +10,39 @@ public final class DecimalText {
     private static final int MAXIMUM_DIGIT_COUNT = 800;
 
     private static final int MAXIMUM_PLAIN_LENGTH = 40;
-    private static final CharMatcher PLAIN_CHARACTERS =
-            CharMatcher.anyOf("0123456789.+-eE").precomputed();
 
     private DecimalText() {}
 
     /** Returns the nearest double for a short number without spaces, and NaN for any other text. It is faster than a BigDecimal. */
-    public static double parsePlainDouble(String text) {
+    public static double parsePlainDouble(byte[] data, int start, int end) {
         try {
-            return text.length() <= MAXIMUM_PLAIN_LENGTH && PLAIN_CHARACTERS.matchesAllOf(text)
-                    ? JavaDoubleParser.parseDouble(text)
-                    : Double.NaN;
+            return isPlain(data, start, end) ? JavaDoubleParser.parseDouble(data, start, end - start) : Double.NaN;
         } catch (NumberFormatException _) {
             return Double.NaN;
         }
+    }
+
+    /** As {@link #parsePlainDouble}, for the nearest float. */
+    public static float parsePlainFloat(byte[] data, int start, int end) {
+        try {
+            return isPlain(data, start, end) ? JavaFloatParser.parseFloat(data, start, end - start) : Float.NaN;
+        } catch (NumberFormatException _) {
+            return Float.NaN;
+        }
+    }
+
+    private static boolean isPlain(byte[] data, int start, int end) {
+        boolean isPlain = end - start <= MAXIMUM_PLAIN_LENGTH;
+        for (int offset = start; isPlain && offset < end; offset++) {
+            byte next = data[offset];
+            isPlain = (next >= '0' && next <= '9')
+                    || next == '.'
+                    || next == '+'
+                    || next == '-'
+                    || next == 'e'
+                    || next == 'E';
+        }
+        return isPlain;
     }
 
     /**

@@ -126,6 +126,33 @@ public final class ArrayEncoder {
         }
     }
 
+    /** Adds {@code count} rows to an array of REAL or DOUBLE, each with one element of each vector. No array may be unfinished. */
+    public void appendFloatingArrays(ColumnVector[] elements, int count) {
+        checkElementCount(elements.length);
+        int arrayBytes = elements.length * stride;
+        reserveBytes((long) count * arrayBytes);
+        for (int index = 0; index < elements.length; index++) {
+            int offset = byteCount + index * stride;
+            if (elements[index] instanceof FloatColumn(float[] values)) {
+                for (int row = 0; row < count; row++) {
+                    INTS.set(data, offset + row * arrayBytes, Float.floatToIntBits(values[row]));
+                }
+            } else {
+                double[] values = ((DoubleColumn) elements[index]).values();
+                for (int row = 0; row < count; row++) {
+                    LONGS.set(data, offset + row * arrayBytes, Double.doubleToLongBits(values[row]));
+                }
+            }
+        }
+        offsets = Ints.ensureCapacity(offsets, entryCount + count + 1, 0);
+        codes = Ints.ensureCapacity(codes, rowCount + count, 0);
+        for (int row = 0; row < count; row++) {
+            byteCount += arrayBytes;
+            codes[rowCount++] = entryCount++;
+            offsets[entryCount] = byteCount;
+        }
+    }
+
     public void appendElement(ColumnVector source, int row) {
         if (source.isNull(row)) {
             appendNull();

@@ -1,5 +1,6 @@
 package org.skyshard.executor.array;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
@@ -12,6 +13,8 @@ import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.DoubleColumn;
+import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.common.vector.ValueOrder;
 import org.skyshard.executor.aggregate.accumulator.StateDefinition;
@@ -156,6 +159,12 @@ public final class ArrayKernels {
     private static ColumnVector constructArrays(
             ColumnVector[] arguments, int rowCount, DataType type, VectorBuffer output) {
         ArrayEncoder result = new ArrayEncoder(type);
+        Class<?> floatingClass = type == DataType.REAL_ARRAY ? FloatColumn.class : DoubleColumn.class;
+        if ((type == DataType.REAL_ARRAY || type == DataType.DOUBLE_ARRAY)
+                && Arrays.stream(arguments).allMatch(floatingClass::isInstance)) {
+            result.appendFloatingArrays(arguments, rowCount);
+            return result.getVector(output.getInts(rowCount));
+        }
         result.reserveBytes((long) rowCount * arguments.length * ArrayView.getStride(type.getElementType()));
         for (int row = 0; row < rowCount; row++) {
             for (ColumnVector argument : arguments) {

@@ -5,6 +5,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.Preemption;
 import org.skyshard.common.vector.ArrayView;
 import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.aggregate.input.Segments;
@@ -19,17 +20,23 @@ import org.skyshard.executor.operator.ArrayLease;
 record FlatArrays(ColumnVector elements, Segments segments, int[] rowSegments) {
     static FlatArrays flattenArrays(ColumnVector arrays, DataType type, int rowCount) {
         ArrayView array = new ArrayView(type);
-        Int2IntOpenHashMap segmentsByCode = new Int2IntOpenHashMap(rowCount);
-        segmentsByCode.defaultReturnValue(-1);
         int[] codes = ((BytesColumn) arrays).codes();
+        // Ascending codes repeat only in adjacent rows, and need no table.
+        boolean isAscending = isAscending(codes, rowCount);
+        Int2IntOpenHashMap segmentsByCode = new Int2IntOpenHashMap(isAscending ? 0 : rowCount);
+        segmentsByCode.defaultReturnValue(-1);
         int[] rowSegments = new int[rowCount];
         int[] firstRows = new int[rowCount];
         int[] offsets = new int[rowCount + ArrayLease.PADDING];
         int count = 0;
         for (int row = 0; row < rowCount; row++) {
-            rowSegments[row] = segmentsByCode.get(codes[row]);
+            rowSegments[row] = count > 0 && codes[row] == codes[firstRows[count - 1]]
+                    ? count - 1
+                    : isAscending ? -1 : segmentsByCode.get(codes[row]);
             if (rowSegments[row] < 0 && array.selectRow(arrays, row) && array.getElementCount() > 0) {
-                segmentsByCode.put(codes[row], count);
+                if (!isAscending) {
+                    segmentsByCode.put(codes[row], count);
+                }
                 rowSegments[row] = count;
                 firstRows[count] = row;
                 offsets[count + 1] = offsets[count] + array.getElementCount();
@@ -38,12 +45,34 @@ record FlatArrays(ColumnVector elements, Segments segments, int[] rowSegments) {
         }
         ColumnBuilder elements = ColumnBuilder.create(type.getElementType());
         elements.reserve(offsets[count] + ArrayLease.PADDING);
-        for (int segment = 0; segment < count; segment++) {
-            array.selectRow(arrays, firstRows[segment]);
+        BytesDictionary dictionary = ((BytesColumn) arrays).dictionary();
+        for (int first = 0, end = 1; first < count; first = end++) {
+            // The concatenation of adjacent entries is the array of all their elements.
+            while (end < count
+                    && codes[firstRows[end]] == codes[firstRows[end - 1]] + 1
+                    && offsets[end] - offsets[first] < Preemption.DEFAULT_STEPS_PER_CHECK) {
+                end++;
+            }
+            array.selectBytes(
+                    dictionary.data(),
+                    dictionary.offsets()[codes[firstRows[first]]],
+                    dictionary.offsets()[codes[firstRows[end - 1]] + 1]);
             array.copyElements(0, array.getElementCount(), elements);
             Preemption.countSteps(array.getElementCount());
         }
         return new FlatArrays(elements.getVector(), new Segments(offsets, count), rowSegments);
+    }
+
+    /** NULL rows do not count. */
+    private static boolean isAscending(int[] codes, int rowCount) {
+        int lastCode = 0;
+        for (int row = 0; row < rowCount; row++) {
+            if (codes[row] != BytesColumn.NULL_CODE && codes[row] < lastCode) {
+                return false;
+            }
+            lastCode = Math.max(lastCode, codes[row]);
+        }
+        return true;
     }
 
     int getStart(int row) {

@@ -20,6 +20,7 @@ import org.skyshard.executor.kernel.SampleKernel;
 import org.skyshard.executor.kernel.TimestampKernels;
 import org.skyshard.executor.kernel.numeric.GeometryKernels;
 import org.skyshard.executor.kernel.numeric.HealpixKernel;
+import org.skyshard.executor.kernel.numeric.IntegerKernels;
 import org.skyshard.executor.kernel.numeric.ShiftKernels;
 import org.skyshard.executor.kernel.text.RegexKernel;
 import org.skyshard.executor.kernel.text.RegionKernels;
@@ -106,6 +107,10 @@ final class ScalarCalls {
     private static Node createExtreme(Function function, Node left, Node right) {
         if (left.type == DataType.DOUBLE) {
             return Arithmetic.create(function, left, right);
+        }
+        if (left.type == DataType.BIGINT) {
+            return left.graph.applyOperation(
+                    List.of(function, left.type), IntegerKernels.createExtreme(function), left, right);
         }
         Comparison comparison = function == Function.GREATEST ? Comparison.LESS : Comparison.GREATER;
         Node prefersRight = Conditions.createOr(

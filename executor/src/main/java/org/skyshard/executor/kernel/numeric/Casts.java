@@ -3,7 +3,6 @@ package org.skyshard.executor.kernel.numeric;
 import static org.skyshard.executor.kernel.Operation.SCALAR_NANOS;
 import static org.skyshard.executor.kernel.Operation.SIMD_NANOS;
 
-import com.google.common.primitives.Longs;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -76,6 +75,15 @@ public final class Casts {
         if (source == DataType.BIGINT && target == DataType.DECIMAL) {
             return new Operation(DecimalKernels::convertLongs, target, SCALAR_NANOS);
         }
+        if (source == DataType.TIMESTAMP && target == DataType.VARCHAR) {
+            return new Operation(PlainTimestamps::formatTimestamps, target, Operation.CALL_NANOS);
+        }
+        if (source == DataType.VARCHAR && TextParsingKernel.supportsType(target)) {
+            return new Operation(
+                    new TextParsingKernel(target, text -> convertValue(text, source, target)),
+                    target,
+                    Operation.CALL_NANOS);
+        }
         Operation exact = RowKernels.createFunction(target, values -> convertValue(values[0], source, target));
         if (source == DataType.DECIMAL && (target == DataType.DOUBLE || target == DataType.BIGINT)) {
             return DecimalKernels.createCast(
@@ -97,9 +105,9 @@ public final class Casts {
         };
     }
 
-    private static Object convertValue(Object value, DataType source, DataType target) {
+    static Object convertValue(Object value, DataType source, DataType target) {
         if (target == DataType.VARCHAR) {
-            return source == DataType.TIMESTAMP ? ValueText.formatTimestamp((Long) value) : ValueText.format(value);
+            return ValueText.format(value);
         }
         if (source == DataType.TIMESTAMP) {
             throw createError(ValueText.formatTimestamp((Long) value), target);
@@ -119,12 +127,6 @@ public final class Casts {
     }
 
     private static Object convertToFloating(Object input, DataType target) {
-        if (target == DataType.DOUBLE && input instanceof String text) {
-            double value = DecimalText.parsePlainDouble(text);
-            if (value != 0 && Double.isFinite(value)) {
-                return value;
-            }
-        }
         Number number = input instanceof String text ? ValueText.parseFloating(text) : (Number) input;
         double result = target == DataType.REAL ? number.floatValue() : number.doubleValue();
         if (Double.isInfinite(result) && number instanceof BigDecimal) {
@@ -134,10 +136,6 @@ public final class Casts {
     }
 
     private static Object convertToInteger(Object input, DataType target) {
-        Long plain = target == DataType.BIGINT && input instanceof String text ? Longs.tryParse(text) : null;
-        if (plain != null) {
-            return plain;
-        }
         BigDecimal number = switch (input) {
             case String text -> DecimalText.parseDecimal(text.strip());
             case Float _, Double _ -> new BigDecimal(((Number) input).doubleValue());
@@ -194,8 +192,12 @@ public final class Casts {
     private static ColumnVector convertBooleansToLongs(ColumnVector[] arguments, int rowCount, VectorBuffer output) {
         BooleanColumn column = (BooleanColumn) arguments[0];
         long[] results = output.getLongs(rowCount);
-        for (int row = 0; row < rowCount; row++) {
-            results[row] = (column.values()[row >>> 6] >>> row) & 1;
+        for (int first = 0; first < rowCount; first += Long.SIZE) {
+            long word = column.values()[first >>> 6];
+            int count = Math.min(Long.SIZE, rowCount - first);
+            for (int bit = 0; bit < count; bit++) {
+                results[first + bit] = word >>> bit & 1;
+            }
         }
         return new LongColumn(
                 results, column.nulls() == null ? null : column.nulls().clone());

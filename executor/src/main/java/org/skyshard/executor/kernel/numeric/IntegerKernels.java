@@ -31,6 +31,10 @@ public final class IntegerKernels {
     private static final long[] POWERS_OF_TEN =
             LongStream.iterate(1, power -> 10 * power).limit(19).toArray();
 
+    private static final long[] RECIPROCAL_POWERS_OF_TEN = LongStream.of(POWERS_OF_TEN)
+            .map(power -> Long.divideUnsigned(-1L, power))
+            .toArray();
+
     private IntegerKernels() {}
 
     @FunctionalInterface
@@ -92,14 +96,45 @@ public final class IntegerKernels {
             for (int row = 0; row < rowCount; row++) {
                 long sign = values[row] >> 63;
                 long magnitude = (values[row] ^ sign) - sign;
-                // The estimate is the quotient or one less.
-                long estimate = Math.unsignedMultiplyHigh(magnitude, reciprocal);
-                long quotient = estimate + (divisor - 1 - (magnitude - estimate * divisor) >>> 63);
+                long quotient = divideMagnitude(magnitude, divisor, reciprocal);
                 results[row] = ((returnsRemainder ? magnitude - quotient * divisor : quotient) ^ sign) - sign;
             }
             return new LongColumn(results, column.nulls());
         };
         return new Operation(kernel, DataType.BIGINT, SCALAR_NANOS);
+    }
+
+    /** {@code magnitude} is unsigned and at most 2^63, and {@code reciprocal} is (2^64 - 1) / {@code divisor}. */
+    private static long divideMagnitude(long magnitude, long divisor, long reciprocal) {
+        // The estimate is the quotient or one less.
+        long estimate = Math.unsignedMultiplyHigh(magnitude, reciprocal);
+        return estimate + (divisor - 1 - (magnitude - estimate * divisor) >>> 63);
+    }
+
+    /** Returns GREATEST or LEAST of two BIGINT values, which ignores a NULL. */
+    public static Operation createExtreme(Function function) {
+        // Complementing reverses the order.
+        long complement = function == Function.GREATEST ? 0 : -1;
+        Kernel kernel = (arguments, rowCount, output) -> {
+            LongColumn left = (LongColumn) arguments[0];
+            LongColumn right = (LongColumn) arguments[1];
+            long[] leftValues = left.values();
+            long[] rightValues = right.values();
+            long[] results = output.getLongs(rowCount);
+            for (int row = 0; row < rowCount; row++) {
+                results[row] = Math.max(leftValues[row] ^ complement, rightValues[row] ^ complement) ^ complement;
+            }
+            long[] nulls = null;
+            for (int row = 0; (left.nulls() != null || right.nulls() != null) && row < rowCount; row++) {
+                if (left.isNull(row) && right.isNull(row)) {
+                    nulls = Nulls.setRow(nulls, row, rowCount);
+                } else if (left.isNull(row) || right.isNull(row)) {
+                    results[row] = left.isNull(row) ? rightValues[row] : leftValues[row];
+                }
+            }
+            return new LongColumn(results, nulls);
+        };
+        return new Operation(kernel, DataType.BIGINT, 2 * SIMD_NANOS);
     }
 
     /** As {@link #createDivisionByConstant}, in a loop that is vectorized, for operands of magnitude at most 2^31. */
@@ -230,11 +265,13 @@ public final class IntegerKernels {
             if (digits[row] <= -POWERS_OF_TEN.length) {
                 return true;
             }
-            long unit = POWERS_OF_TEN[(int) Math.max(0, -digits[row])];
-            long remainder = values[row] % unit;
+            int exponent = (int) Math.max(0, -digits[row]);
+            long unit = POWERS_OF_TEN[exponent];
             long sign = values[row] >> 63;
-            long roundsAway = toNearest ? (unit - 1 - 2 * Math.abs(remainder)) >> 63 : 0;
-            results[row] = values[row] - remainder + (((unit ^ sign) - sign) & roundsAway);
+            long magnitude = (values[row] ^ sign) - sign;
+            long remainder = magnitude - unit * divideMagnitude(magnitude, unit, RECIPROCAL_POWERS_OF_TEN[exponent]);
+            long roundsAway = toNearest ? (unit - 1 - 2 * remainder) >> 63 : 0;
+            results[row] = values[row] + ((((unit & roundsAway) - remainder) ^ sign) - sign);
             signs |= (values[row] ^ results[row]) & roundsAway;
         }
         return signs < 0;

@@ -18,13 +18,33 @@ public final class ShiftKernels {
             LongColumn operands = (LongColumn) arguments[0];
             LongColumn bitCounts = (LongColumn) arguments[1];
             long[] results = output.getLongs(rowCount);
-            for (int row = 0; row < rowCount; row++) {
-                results[row] = shiftLeft(
-                        operands.values()[row], direction * Math.clamp(bitCounts.values()[row], -Long.SIZE, Long.SIZE));
+            long[] values = operands.values();
+            long[] counts = bitCounts.values();
+            if (!hasUsualCounts(counts, rowCount)) {
+                for (int row = 0; row < rowCount; row++) {
+                    results[row] = shiftLeft(values[row], direction * Math.clamp(counts[row], -Long.SIZE, Long.SIZE));
+                }
+            } else if (direction > 0) {
+                for (int row = 0; row < rowCount; row++) {
+                    results[row] = values[row] << counts[row];
+                }
+            } else {
+                for (int row = 0; row < rowCount; row++) {
+                    results[row] = values[row] >> counts[row];
+                }
             }
             return new LongColumn(results, Nulls.unite(operands.nulls(), bitCounts.nulls(), rowCount));
         };
         return new Operation(kernel, DataType.BIGINT, Operation.SCALAR_NANOS);
+    }
+
+    /** Returns true if all counts are from 0 to 63. */
+    private static boolean hasUsualCounts(long[] counts, int rowCount) {
+        long usedBits = 0;
+        for (int row = 0; row < rowCount; row++) {
+            usedBits |= counts[row];
+        }
+        return (usedBits & -Long.SIZE) == 0;
     }
 
     private static long shiftLeft(long value, int bitCount) {

@@ -10,7 +10,6 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DecimalText;
 
 /** The text forms of values in CAST. A parser throws IllegalArgumentException or DateTimeException on invalid text. */
@@ -30,11 +29,6 @@ final class ValueText {
             .parseDefaulting(ChronoField.OFFSET_SECONDS, 0)
             .toFormatter(Locale.ROOT)
             .withResolverStyle(ResolverStyle.STRICT);
-
-    /** The usual form, which is converted without the formatters, since they take ten times as long. */
-    private static final String TIMESTAMP_LAYOUT = "0000-00-00 00:00:00.000000";
-
-    private static final int WHOLE_SECOND_LENGTH = TIMESTAMP_LAYOUT.indexOf('.');
 
     private ValueText() {}
 
@@ -60,64 +54,15 @@ final class ValueText {
     }
 
     static String formatTimestamp(long microseconds) {
-        LocalDateTime time = LocalDateTime.ofEpochSecond(
-                Math.floorDiv(microseconds, 1_000_000), 1000 * Math.floorMod(microseconds, 1_000_000), ZoneOffset.UTC);
-        if (time.getYear() < 0 || time.getYear() > 9999) {
-            return TIMESTAMP_OUTPUT.format(time);
-        }
-        int[] fields = {
-            time.getYear(),
-            time.getMonthValue(),
-            time.getDayOfMonth(),
-            time.getHour(),
-            time.getMinute(),
-            time.getSecond(),
-            time.getNano() / 1000
-        };
-        char[] text = TIMESTAMP_LAYOUT.toCharArray();
-        for (int index = text.length - 1, field = fields.length - 1; index >= 0; index--) {
-            if (text[index] == '0') {
-                text[index] = (char) ('0' + fields[field] % 10);
-                fields[field] /= 10;
-            } else {
-                field--;
-            }
-        }
-        int length = time.getNano() == 0 ? WHOLE_SECOND_LENGTH : text.length;
-        while (length > WHOLE_SECOND_LENGTH && text[length - 1] == '0') {
-            length--;
-        }
-        return new String(text, 0, length);
+        return TIMESTAMP_OUTPUT.format(LocalDateTime.ofEpochSecond(
+                Math.floorDiv(microseconds, 1_000_000), 1000 * Math.floorMod(microseconds, 1_000_000), ZoneOffset.UTC));
     }
 
     /** Returns microseconds since the epoch. Text with a UTC offset is converted to UTC. */
     static long parseTimestamp(String text) {
-        LocalDateTime plain = parsePlainTimestamp(text);
-        Instant instant = plain != null
-                ? plain.toInstant(ZoneOffset.UTC)
-                : OffsetDateTime.parse(text.strip().replace(' ', 'T'), TIMESTAMP_INPUT)
-                        .toInstant();
+        Instant instant = OffsetDateTime.parse(text.strip().replace(' ', 'T'), TIMESTAMP_INPUT)
+                .toInstant();
         return Math.addExact(Math.multiplyExact(instant.getEpochSecond(), 1_000_000L), instant.getNano() / 1000);
-    }
-
-    /** Returns null unless the text is {@link #TIMESTAMP_LAYOUT} up to its seconds or beyond, possibly with a T. */
-    private static @Nullable LocalDateTime parsePlainTimestamp(String text) {
-        if (text.length() < WHOLE_SECOND_LENGTH || text.length() > TIMESTAMP_LAYOUT.length()) {
-            return null;
-        }
-        int[] fields = new int[7];
-        for (int index = 0, field = 0; index < TIMESTAMP_LAYOUT.length(); index++) {
-            char expected = TIMESTAMP_LAYOUT.charAt(index);
-            char actual = index < text.length() ? text.charAt(index) : expected;
-            if (expected == '0' && actual >= '0' && actual <= '9') {
-                fields[field] = 10 * fields[field] + (actual - '0');
-            } else if (actual == expected || (expected == ' ' && actual == 'T')) {
-                field++;
-            } else {
-                return null;
-            }
-        }
-        return LocalDateTime.of(fields[0], fields[1], fields[2], fields[3], fields[4], fields[5], 1000 * fields[6]);
     }
 
     static boolean parseBoolean(String text) {

@@ -73,7 +73,7 @@ public final class TextBuilder {
         }
     }
 
-    void appendString(String text) {
+    public void appendString(String text) {
         byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
         appendBytes(bytes, 0, bytes.length);
     }

@@ -21,6 +21,7 @@ import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.kernel.BufferPool;
 import org.skyshard.executor.kernel.Operation;
+import org.skyshard.executor.kernel.RowKernels;
 import org.skyshard.executor.kernel.TimestampKernels;
 import org.skyshard.executor.kernel.VectorBuffer;
 import org.skyshard.plan.Function;
@@ -72,8 +73,50 @@ class ExactKernelsTest {
             assertThat(applyOperation(TimestampKernels.create(Function.TIMESTAMP_ADD), micros, monthCount, 0L))
                     .isEqualTo(
                             sum.getYear() < 1 || sum.getYear() > 9999 ? null : ChronoUnit.MICROS.between(EPOCH, sum));
-            assertThat(ValueText.formatTimestamp(micros)).isEqualTo(text.replace('T', ' '));
-            assertThat(ValueText.parseTimestamp(text)).isEqualTo(micros);
+            assertThat(applyOperation(Casts.create(DataType.TIMESTAMP, DataType.VARCHAR), micros))
+                    .isEqualTo(ValueText.formatTimestamp(micros))
+                    .isEqualTo(text.replace('T', ' '));
+            assertThat(applyOperation(Casts.create(DataType.VARCHAR, DataType.TIMESTAMP), text))
+                    .isEqualTo(ValueText.parseTimestamp(text))
+                    .isEqualTo(micros);
+        }
+    }
+
+    @Test
+    void parsesBytesLikeStrings() {
+        List<String> texts = List.of(
+                "2024-02-29 23:59:59.250001",
+                "2023-12-31T00:00:00",
+                "-9223372036854775808",
+                "9223372036854775807",
+                "2147483647",
+                "32767",
+                "-0",
+                "1.00000017881393432617187499",
+                "3.4028235e38",
+                "-4.9e-324",
+                "1.5E+2");
+        for (int trial = 0; trial < 4 * TRIAL_COUNT; trial++) {
+            StringBuilder edited = new StringBuilder(texts.get(random.nextInt(texts.size())));
+            for (int editCount = random.nextInt(3); editCount > 0 && !edited.isEmpty(); editCount--) {
+                int index = random.nextInt(edited.length());
+                int character = random.nextInt(18);
+                edited.replace(
+                        index,
+                        index + random.nextInt(2),
+                        "0123456789-+.e dé".substring(Math.min(17, character), Math.min(17, character + 1)));
+            }
+            String text = edited.toString();
+            for (DataType type : DataType.values()) {
+                if (TextParsingKernel.supportsType(type)) {
+                    assertThat(applyOperation(Casts.create(DataType.VARCHAR, type), text))
+                            .as("'%s' as %s", text, type)
+                            .isEqualTo(applyOperation(
+                                    RowKernels.createFunction(
+                                            type, _ -> Casts.convertValue(text, DataType.VARCHAR, type)),
+                                    text));
+                }
+            }
         }
     }
 
