@@ -85,6 +85,7 @@
         <configuration>
           <importPaths>
             <importPath>${project.basedir}/../storage/src/main/protobuf</importPath>
+            <importPath>${project.basedir}/../exchange/src/main/protobuf</importPath>
           </importPaths>
         </configuration>
       </plugin>

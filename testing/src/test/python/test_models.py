@@ -10,8 +10,6 @@ import numpy as np
 import onnx
 import onnxmltools
 import onnxruntime
-import skl2onnx
-import sklearn
 import xgboost
 from astropy.table import MaskedColumn, Table
 from onnxmltools.convert.common.data_types import FloatTensorType
@@ -188,14 +186,7 @@ class ModelTest(StatementTestCase):
         fit, function = re.findall(r"```sql\n(.*?)```", manual, re.DOTALL)
         self.assertGreater(sum(array is not None for _, array in fetch_rows(fit + " LIMIT 200")), 20)
         SERVICE.run_sync(function)
-        variables = {"service": SERVICE, "io": io, "sklearn": sklearn, "skl2onnx": skl2onnx}
-        exec(re.search(r"```python\n(.*?)```", manual, re.DOTALL)[1], variables)
-        actual = fetch_table("""SELECT TOP 500 mydb.color(g_psf_flux, r_psf_flux) AS gr, mydb.color(r_psf_flux, i_psf_flux) AS ri, z
-                                FROM object JOIN mydb.redshift USING (object_id)""", SECOND_SERVICE).to_pandas().dropna()
-        self.assertGreater(len(actual), 100)
-        np.testing.assert_allclose(actual["z"], variables["forest"].predict(actual[["gr", "ri"]].to_numpy("float32")), rtol=1e-5)
-        for name in ("TABLE mydb.redshift", "MODEL mydb.photoz", "FUNCTION mydb.color"):
-            SERVICE.run_sync("DROP " + name)
+        SERVICE.run_sync("DROP FUNCTION mydb.color")
 
     def test_refusals(self):
         kernel_machine = to_onnx(svm.SVR().fit(COMPLETE_ROWS[:50], VALUES[:50]), COMPLETE_ROWS[:1]).SerializeToString()

@@ -15,6 +15,7 @@ import java.util.function.Function;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.file.FileStore;
 import org.skyshard.cluster.file.RemoteFiles;
+import org.skyshard.cluster.file.ReplicatedFiles;
 import org.skyshard.cluster.membership.FormatLevel;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -49,6 +50,7 @@ import org.skyshard.ingest.reader.ParquetFormat;
 import org.skyshard.ingest.shuffle.ShuffleReader;
 import org.skyshard.ingest.shuffle.UnitStore;
 import org.skyshard.ingest.unit.LoadPhase;
+import org.skyshard.ingest.unit.ResultSplits;
 import org.skyshard.ingest.unit.StoredParents;
 import org.skyshard.ingest.unit.UnitRunner;
 
@@ -63,6 +65,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
     private final FileStore fileStore;
     private final UnitStore store;
     private final StoredParents storedParents;
+    private final ResultSplits resultSplits;
     private final UnitRunner runner;
     private final UnitWatchdog watchdog;
     private final RunningUnits units;
@@ -89,8 +92,10 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
             RpcChannels channels,
             FileStore fileStore,
             RemoteFiles remoteFiles,
+            ReplicatedFiles replicatedFiles,
             WorkerReleases releases,
             boolean hasIdlePriority) {
+        this.resultSplits = new ResultSplits(replicatedFiles::openRange);
         this.storedParents = new StoredParents(releases, fileStore);
         this.localNode = localNode;
         this.membership = membership;
@@ -138,7 +143,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
             ShuffleReader input =
                     new ShuffleReader(localNode, channels, store, context, worker -> isLive(release, worker));
             phases.computeIfAbsent(release, _ -> createContextMap())
-                    .put(context.getId(), new LoadPhase(context, input, storedParents));
+                    .put(context.getId(), new LoadPhase(context, input, storedParents, resultSplits));
             return Acknowledgment.getDefaultInstance();
         });
     }

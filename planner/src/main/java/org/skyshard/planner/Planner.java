@@ -65,10 +65,8 @@ public final class Planner {
                         ErrorCode.INVALID_QUERY,
                         "personal tables are unavailable while a release is named " + SchemaNames.MYDB);
             }
-            if (tableChange != null
-                    && (tableChange.objectType() != ObjectType.TABLE
-                            || tableChange.kind() == TableChange.Kind.CREATE_OR_REPLACE)) {
-                context.checkUpgraded("use functions, models or OR REPLACE");
+            if (tableChange != null && tableChange.needsUpgradedNodes()) {
+                context.checkUpgraded("use functions, models, OR REPLACE, WITH, INSERT or GRANT");
             }
             if (statement.function() != null) {
                 checkFunction(text, statement.function(), context);
@@ -78,18 +76,24 @@ public final class Planner {
             QueryBinder binder = new QueryBinder(text, statement, context);
             BoundQuery query = binder.bindStatement();
             if (tableChange != null
-                    && tableChange.isCreation()
+                    && tableChange.storesRows()
                     && (tableChange.objectType() == ObjectType.MODEL)
                             != (query.fields().getFirst().column().type() == ValueType.BINARY)) {
                 throw SqlErrors.create(
                         statement.query(),
                         "an ONNX file must be uploaded with or after its CREATE MODEL statement, and serves no other");
             }
+            ResultRows rows = tableChange != null && tableChange.kind() == TableChange.Kind.INSERT
+                    ? new InsertBinder(statement, tableChange.tableName(), context).bindRows(query)
+                    : new ResultRows(
+                            query.relation(),
+                            query.getFieldColumns(),
+                            createResultColumns(query.fields(), tableChange != null));
             var predictions = binder.getPredictions();
             var castSources = binder.getCastSources();
             AdaptivePlanner planner = new AdaptivePlanner(
-                    query.relation(),
-                    query.getFieldColumns(),
+                    rows.relation(),
+                    rows.columns(),
                     options,
                     context,
                     binder.getChunkMaps(),
@@ -98,7 +102,7 @@ public final class Planner {
             AdaptivePlanner.Result result = planner.createFirstPlan();
             return new PlannedQuery(
                     result.plan(),
-                    createResultColumns(query.fields(), tableChange != null),
+                    rows.schemas(),
                     statement.mode(),
                     Math.round(result.unpartitionedRowCount()),
                     tableChange,

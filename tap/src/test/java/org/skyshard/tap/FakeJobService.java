@@ -99,7 +99,7 @@ final class FakeJobService implements JobService {
             Function<String, OptionalLong> limitsByUser, Function<String, OptionalLong> tableLimitsByUser) {}
 
     @Override
-    public List<TableSchema> listPersonalTables(String user, UserRole role) {
+    public List<TableSchema> listPersonalTables(String user, UserRole role, Set<String> groups) {
         return List.of();
     }
 

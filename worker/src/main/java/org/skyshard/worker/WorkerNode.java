@@ -101,6 +101,7 @@ public final class WorkerNode implements AutoCloseable {
                 runtime.getChannels(),
                 runtime.getFileStore(),
                 runtime.getRemoteFiles(),
+                runtime.getReplicatedFiles(),
                 runtime.getWorkerReleases(),
                 settings.idlePriority());
     }

@@ -21,6 +21,10 @@ public final class BaseUnits {
 
     /** Returns, for each unit of {@code derived}, the unit of {@code base} on whose workers it is stored. */
     public static int[] mapUnits(ReleaseManifest base, ReleaseManifest derived) {
+        if (!derived.getParentHash().isEmpty()) {
+            // Both have the units of their parent.
+            return IntStream.range(0, derived.getUnitCount()).toArray();
+        }
         Map<TableSchema, Integer> shardCounts = Maps.toMap(
                 derived.getSchema().tables(),
                 table -> derived.getTableEntry(table.name()).getIndexShardsCount());

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.proto.CatalogRecord;
 import org.skyshard.cluster.proto.PendingSwitch;
@@ -45,7 +46,10 @@ public record CatalogSnapshot(CatalogRecord catalog, int version) {
     /** Fails with NOT_FOUND, or with CONFLICT unless the release is staged or published. {@code operation} completes the phrase "cannot ...". */
     public ReleaseRecord getStagedRelease(String name, String operation) {
         ReleaseRecord release = getByName(name);
-        if (!isStagedOrPublished(release)) {
+        if (release.hasOwner()) {
+            throw new SkyshardException(
+                    ErrorCode.CONFLICT, "cannot " + operation + " " + name + ", because it stores a personal table");
+        } else if (!isStagedOrPublished(release)) {
             throw new SkyshardException(
                     ErrorCode.CONFLICT,
                     "cannot " + operation + " release " + name + ", because it is " + release.getState());
@@ -67,13 +71,15 @@ public record CatalogSnapshot(CatalogRecord catalog, int version) {
                 .toList();
     }
 
-    /** Returns the manifest hashes of the releases that are neither current nor the newest of their lineage. */
+    /** Returns the manifest hashes of the personal tables, and of the releases that are neither current nor the newest of their lineage. */
     Set<String> listSupersededHashes() {
-        return listCompleteReleases().stream()
+        Stream<ReleaseRecord> olderVersions = listCompleteReleases().stream()
+                .filter(release -> !release.hasOwner())
                 .map(CatalogSnapshot::getLineage)
                 .distinct()
                 .flatMap(lineage -> listVersions(lineage).reversed().stream().skip(1))
-                .filter(release -> !release.getName().equals(catalog.getCurrentName()))
+                .filter(release -> !release.getName().equals(catalog.getCurrentName()));
+        return Stream.concat(olderVersions, listCompleteReleases().stream().filter(ReleaseRecord::hasOwner))
                 .map(ReleaseRecord::getManifestHash)
                 .collect(Collectors.toSet());
     }
@@ -103,8 +109,9 @@ public record CatalogSnapshot(CatalogRecord catalog, int version) {
     }
 
     public Optional<ReleaseRecord> findByHash(String manifestHash) {
-        return listCompleteReleases().stream()
-                .filter(release -> release.getManifestHash().equals(manifestHash))
+        return catalog.getReleasesList().stream()
+                .filter(release ->
+                        release.hasManifest() && release.getManifestHash().equals(manifestHash))
                 .findFirst();
     }
 

@@ -58,7 +58,7 @@ final class DependentReplicas {
      * Returns once every usable worker of the current placement has verified and synced its files. If it has to copy any, it
      * also copies for the unfinished moves, since the commit would otherwise conflict until all moves have finished.
      */
-    void followMoves(ReplicaMoves moves, Predicate<String> isUsable) {
+    private void followMoves(ReplicaMoves moves, Predicate<String> isUsable) {
         List<Replica> requiredReplicas = listMissingReplicas(moves.current(), isUsable);
         if (!requiredReplicas.isEmpty()) {
             copyReplicas(requiredReplicas, true);
@@ -70,7 +70,7 @@ final class DependentReplicas {
      * As {@link #followMoves}, and then copies new files to further workers until {@code policy} finds them safe. Such a copy is a surplus replica,
      * which stays until every worker of the placement has verified its own.
      */
-    void followBase(ReplicaMoves moves, List<NodeInfo> usableWorkers, ReplicaPolicy policy) {
+    void followPlacement(ReplicaMoves moves, List<NodeInfo> usableWorkers, ReplicaPolicy policy) {
         List<String> usableIds = usableWorkers.stream().map(NodeInfo::id).toList();
         followMoves(moves, Set.copyOf(usableIds)::contains);
         failuresByWorker.clear();

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.BackgroundTask;
@@ -137,7 +138,8 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     public PinnedRelease pinStagedRelease(String name) {
         refreshIfConnected();
         return lease.addPin(snapshot -> snapshot.findByName(name)
-                        .filter(release -> CatalogSnapshot.getState(release) == ReleaseState.STAGED))
+                        .filter(release ->
+                                CatalogSnapshot.getState(release) == ReleaseState.STAGED && !release.hasOwner()))
                 .map(this::openPin)
                 .orElseGet(() -> pinRelease(name));
     }
@@ -192,9 +194,31 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
 
     @Override
     public List<ReleaseStatus> listReleases() {
+        return listReleases(release -> !release.hasOwner());
+    }
+
+    @Override
+    public Optional<ReleaseStatus> findRelease(String name) {
+        return listReleases(release -> release.getName().equals(name)).stream().findFirst();
+    }
+
+    @Override
+    public List<ReleaseRecord> listPersonalCatalogs() {
+        return lease.getSnapshot().catalog().getReleasesList().stream()
+                .filter(release -> release.hasOwner() && CatalogSnapshot.getState(release) != ReleaseState.DROPPING)
+                .toList();
+    }
+
+    @Override
+    public List<MetadataOperation> createDropOperations(String personalCatalogName) {
+        return transitions.createDropOperations(personalCatalogName);
+    }
+
+    private List<ReleaseStatus> listReleases(Predicate<ReleaseRecord> filter) {
         refreshIfConnected();
         CatalogRecord catalog = visibleCatalog.applySwitch(lease.getSnapshot()).catalog();
         return catalog.getReleasesList().stream()
+                .filter(filter)
                 .map(release -> new ReleaseStatus(
                         release.getName(),
                         release.getManifestHash(),

@@ -1,6 +1,8 @@
 package org.skyshard.cluster.release;
 
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.proto.CatalogOwner;
 
 /**
  * An unfinished load.
@@ -8,7 +10,16 @@ import java.util.UUID;
  * @param directory the prefix of all the release's files, such as {@code releases/3f81}; unique for each load
  * @param data up to 100 kB that the loader needs to resume
  */
-public record LoadRecord(String directory, byte[] data, String baseHash) {
+public record LoadRecord(
+        String directory,
+        byte[] data,
+        String baseHash,
+        @Nullable CatalogOwner owner) {
+    /** Creates the record of an operator's load, whose {@code owner} is null. */
+    public LoadRecord(String directory, byte[] data, String baseHash) {
+        this(directory, data, baseHash, null);
+    }
+
     /** Creates the record of a load without a base, whose {@code baseHash} is empty. */
     public LoadRecord(String directory, byte[] data) {
         this(directory, data, "");
@@ -26,6 +37,7 @@ public record LoadRecord(String directory, byte[] data, String baseHash) {
 
     /** Returns a record of the same load with an unused directory. */
     public LoadRecord createRelocatedRecord(byte[] newData) {
-        return new LoadRecord(getLoadId() + "." + UUID.randomUUID().toString().substring(0, 8), newData, baseHash);
+        return new LoadRecord(
+                getLoadId() + "." + UUID.randomUUID().toString().substring(0, 8), newData, baseHash, owner);
     }
 }

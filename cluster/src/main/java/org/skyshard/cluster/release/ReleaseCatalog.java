@@ -51,8 +51,20 @@ public interface ReleaseCatalog {
     /** Returns the operations that remove a durable pin. They conflict if it does not exist. */
     List<MetadataOperation> createUnpinOperations(String manifestHash, String holderId);
 
-    /** Returns the cached releases in all states, sorted by name, without a metadata round trip. */
+    /** Returns the cached releases in all states, sorted by name, without a metadata round trip. Omits the catalogs of personal tables. */
     List<ReleaseStatus> listReleases();
+
+    /** Returns an element of {@link #listReleases}, or the catalog of a personal table. */
+    Optional<ReleaseStatus> findRelease(String name);
+
+    /** Returns the cached catalogs of personal tables, other than those in the state DROPPING. */
+    List<ReleaseRecord> listPersonalCatalogs();
+
+    /**
+     * Returns the operations that drop the catalog of a personal table, or none if it is dropped already. Add them to the commit that
+     * checks or ends its use; they conflict with any other change of a release. Its files are deleted once nothing pins it.
+     */
+    List<MetadataOperation> createDropOperations(String personalCatalogName);
 
     /** Returns whether the release was staged with a lower {@link #LOADER_VERSION}. */
     boolean hasOutdatedLoader(String manifestHash);

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataOperation;
+import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.placement.ReplicaMoves;
@@ -36,6 +37,9 @@ import org.skyshard.storage.release.StoredFile;
 final class ReleaseStager {
     private static final int MAX_REPORTED_PROBLEMS = 5;
     private static final int MAX_ATTEMPTS = 3;
+
+    /** The rest of the catalog's entry is reserved for operators, and for the growth of its records. */
+    private static final int MAXIMUM_BYTES_FOR_PERSONAL_LOADS = MetadataStore.MAX_COMMIT_BYTES / 2;
 
     private final ReleaseServices services;
     private final CatalogFiles catalogFiles;
@@ -86,6 +90,15 @@ final class ReleaseStager {
                 .setName(name)
                 .setState(ReleaseState.LOADING.name())
                 .setDirectory(load.directory());
+        if (load.owner() != null) {
+            if (snapshot.catalog().getSerializedSize() > MAXIMUM_BYTES_FOR_PERSONAL_LOADS) {
+                throw new SkyshardException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "the cluster's list of releases and partitioned personal tables exceeds "
+                                + MAXIMUM_BYTES_FOR_PERSONAL_LOADS + " bytes; omit WITH, or drop such a table");
+            }
+            release.setOwner(load.owner());
+        }
         if (load.baseHash().isEmpty()) {
             return snapshot.putRelease(release.build());
         }
@@ -127,7 +140,11 @@ final class ReleaseStager {
         return services.metadata()
                 .getValue(CatalogStore.getLoadPath(release.getDirectory()))
                 .filter(_ -> CatalogSnapshot.getState(release) == ReleaseState.LOADING)
-                .map(value -> new LoadRecord(release.getDirectory(), value.data(), release.getBaseHash()));
+                .map(value -> new LoadRecord(
+                        release.getDirectory(),
+                        value.data(),
+                        release.getBaseHash(),
+                        release.hasOwner() ? release.getOwner() : null));
     }
 
     void stageRelease(
@@ -145,7 +162,8 @@ final class ReleaseStager {
         // The write waits for a second failure domain that is starting, so that the load's next attempt can use it.
         FileReferenceMessage manifestReference = catalogFiles.writeManifest(manifest);
         BaseEntry base = manifest.getBase();
-        if (manifest.getParentHash().isEmpty() && !base.getSharesUnits()) {
+        boolean inheritsPlacement = !manifest.getParentHash().isEmpty() || base.getSharesUnits();
+        if (!inheritsPlacement) {
             checkPlacement(store.readCatalog(), placement, usableWorkers.get());
         }
         ReleaseRecord release = properties.toBuilder()
@@ -191,8 +209,8 @@ final class ReleaseStager {
         List<VerifyReplicasResponse> responses = List.of();
         List<String> problems = List.of();
         for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-            // The base determines the workers, so one that is down cannot be replaced in the placement.
-            Set<String> workerIds = base.getSharesUnits()
+            // The base or parent determines the workers, so one that is down cannot be replaced in the placement.
+            Set<String> workerIds = inheritsPlacement
                     ? usableWorkers.get().stream().map(NodeInfo::id).collect(Collectors.toSet())
                     : listWorkerIds(placement);
             responses = verifyOnWorkers(loading, placement, workerIds);
@@ -259,6 +277,9 @@ final class ReleaseStager {
                 return List.of();
             }
             ReleaseRecord.Builder staged = release.toBuilder();
+            snapshot.findByName(release.getName())
+                    .filter(ReleaseRecord::hasOwner)
+                    .ifPresent(loading -> staged.setOwner(loading.getOwner()));
             ReleaseRecord base = release.getBaseHash().isEmpty()
                     ? null
                     : getBase(snapshot, release.getName(), release.getBaseHash());
@@ -269,7 +290,13 @@ final class ReleaseStager {
                         .reduce(base, (_, later) -> later);
                 staged.setStagedAtMillis(Math.max(release.getStagedAtMillis(), newest.getStagedAtMillis() + 1));
             }
-            if (base != null && manifest.getBase().getSharesUnits()) {
+            ReleaseRecord parent = snapshot.findByHash(manifest.getParentHash()).orElse(null);
+            if (parent != null) {
+                checkReplicationFactor(release, parent);
+                List<NodeInfo> workers = usableWorkers.get();
+                dependentReplicas.followPlacement(
+                        catalogFiles.loadMoves(parent), workers, createPolicy(snapshot, workers));
+            } else if (base != null && manifest.getBase().getSharesUnits()) {
                 checkReplicationFactor(release, base);
                 int[] baseUnits = BaseUnits.mapUnits(catalogFiles.loadManifest(base), manifest);
                 ReplicaMoves baseMoves = catalogFiles.loadMoves(base);
@@ -277,7 +304,7 @@ final class ReleaseStager {
                         baseMoves.current().selectUnits(baseUnits),
                         baseMoves.target().selectUnits(baseUnits));
                 List<NodeInfo> workers = usableWorkers.get();
-                dependentReplicas.followBase(moves, workers, createPolicy(snapshot, workers));
+                dependentReplicas.followPlacement(moves, workers, createPolicy(snapshot, workers));
                 if (!Arrays.equals(moves.current().toBytes(), placement.toBytes())) {
                     staged.setPlacement(catalogFiles.writePlacement(manifest.getDirectory(), moves.current()));
                 }
@@ -286,12 +313,7 @@ final class ReleaseStager {
                             catalogFiles.writeIntermediatePlacement(manifest.getDirectory(), moves.target()));
                 }
             } else {
-                snapshot.findByHash(manifest.getParentHash())
-                        .ifPresent(parent -> checkReplicationFactor(release, parent));
-                snapshot.findByHash(manifest.getParentHash())
-                        .ifPresentOrElse(
-                                parent -> dependentReplicas.followMoves(catalogFiles.loadMoves(parent), _ -> true),
-                                () -> checkPlacement(snapshot, placement, usableWorkers.get()));
+                checkPlacement(snapshot, placement, usableWorkers.get());
             }
             return List.of(
                     snapshot.createUpdate(snapshot.putRelease(staged.build())),

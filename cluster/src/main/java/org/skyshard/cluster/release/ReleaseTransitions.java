@@ -73,6 +73,10 @@ final class ReleaseTransitions {
         }
         switchCatalog(name, snapshot -> {
             ReleaseRecord release = snapshot.getByName(name);
+            if (release.hasOwner()) {
+                throw new SkyshardException(
+                        ErrorCode.CONFLICT, name + " stores a personal table, which only its owner can share");
+            }
             ReleaseState state = CatalogSnapshot.getState(release);
             if (state == ReleaseState.LOADING || state == ReleaseState.DROPPING) {
                 throw new SkyshardException(
@@ -159,6 +163,17 @@ final class ReleaseTransitions {
         return awaitDeletion(finder, timeout);
     }
 
+    /** A personal catalog is never published, so it needs no switch. */
+    List<MetadataOperation> createDropOperations(String personalCatalogName) {
+        CatalogSnapshot snapshot = store.readCatalog();
+        return snapshot
+                .findByName(personalCatalogName)
+                .filter(release -> release.hasOwner() && CatalogSnapshot.getState(release) != ReleaseState.DROPPING)
+                .map(release -> snapshot.createUpdate(markDropping(snapshot, release)))
+                .stream()
+                .toList();
+    }
+
     void abortLoad(String name, String directory, Duration timeout) {
         Function<CatalogSnapshot, Optional<ReleaseRecord>> finder = snapshot -> snapshot.findByName(name)
                 .filter(release -> release.getDirectory().equals(directory) && !release.hasManifest());
@@ -206,7 +221,11 @@ final class ReleaseTransitions {
     private static CatalogRecord.Builder markDropping(CatalogSnapshot snapshot, ReleaseRecord release) {
         List<String> dependentNames = snapshot.listDependents(release).stream()
                 .filter(dependent -> CatalogSnapshot.getState(dependent) != ReleaseState.DROPPING)
-                .map(ReleaseRecord::getName)
+                .map(dependent -> dependent.getName()
+                        + (dependent.hasOwner()
+                                ? " (a personal table of user "
+                                        + dependent.getOwner().getUser() + ")"
+                                : ""))
                 .toList();
         if (!dependentNames.isEmpty()) {
             throw new SkyshardException(

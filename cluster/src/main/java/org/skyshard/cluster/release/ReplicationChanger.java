@@ -71,7 +71,12 @@ record ReplicationChanger(ReleaseServices services, CatalogFiles catalogFiles, R
     }
 
     private static void checkHasArchive(ReleaseRecord release, ReleaseRecord stored) {
-        if (!stored.hasArchive()) {
+        if (stored.hasOwner()) {
+            throw new SkyshardException(
+                    ErrorCode.CONFLICT,
+                    "release " + release.getName() + " needs two replicas while it is the parent of " + stored.getName()
+                            + ", a personal table of user " + stored.getOwner().getUser() + " that no archive has");
+        } else if (!stored.hasArchive()) {
             throw new SkyshardException(
                     ErrorCode.CONFLICT,
                     "one replica of release " + release.getName() + " needs a verified archive of "

@@ -172,6 +172,18 @@ public final class NodeSettings {
             COORDINATOR,
             "10g",
             "The size of one replica of a user's personal tables, unless the quota `max_table_bytes` is set.");
+    public static final Setting<Integer> MYDB_PARTITIONED_TABLES = defineSetting(
+            "mydb.partitioned_tables",
+            ofIntegers(0),
+            COORDINATOR,
+            "400",
+            "Personal tables with a parent or an ID, of all users together.");
+    public static final Setting<Integer> MYDB_PARTITIONED_TABLES_PER_USER = defineSetting(
+            "mydb.partitioned_tables_per_user",
+            ofIntegers(0),
+            COORDINATOR,
+            "20",
+            "Personal tables with a parent or an ID, of one user.");
     public static final Setting<Integer> MYDB_TABLES_PER_USER =
             defineSetting("mydb.tables_per_user", ofIntegers(0), COORDINATOR, "200", "Personal tables of one user.");
     public static final Setting<Double> PLACEMENT_WEIGHT = defineSetting(

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.hc.client5.http.ConnectTimeoutException;
 import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.HttpEntity;
@@ -45,7 +46,8 @@ public final class TapClient implements AutoCloseable {
     private static final Pattern JOB_LOCATION = Pattern.compile("[^?#]*(/tap/async(/[^/?#]+)?)");
 
     /** Also matches some queries, whose repetition is harmless. */
-    private static final Pattern TABLE_CHANGE = Pattern.compile("\\b(?:CREATE|DROP)\\b", Pattern.CASE_INSENSITIVE);
+    private static final Pattern TABLE_CHANGE =
+            Pattern.compile("\\b(?:CREATE|DROP|INSERT|GRANT|REVOKE)\\b", Pattern.CASE_INSENSITIVE);
 
     private final String baseUrl;
     private final Credentials credentials;
@@ -117,7 +119,7 @@ public final class TapClient implements AutoCloseable {
 
     public static boolean mayChangeTable(TapQuery query) {
         String sql = Ascii.toUpperCase(Objects.toString(query.parameters().get("QUERY"), ""));
-        return (sql.contains("CREATE") || sql.contains("DROP"))
+        return Stream.of("CREATE", "DROP", "INSERT", "GRANT", "REVOKE").anyMatch(sql::contains)
                 && TABLE_CHANGE.matcher(sql).find();
     }
 

@@ -97,6 +97,24 @@ public record TableSchema(
                 sentinelIds);
     }
 
+    public TableSchema withName(String newName, String newDescription) {
+        return new TableSchema(
+                newName,
+                kind,
+                newDescription,
+                columns,
+                idColumn,
+                raColumn,
+                decColumn,
+                parent,
+                rowCount,
+                statistics,
+                ownIdColumn,
+                orderColumns,
+                secondaryIndexes,
+                sentinelIds);
+    }
+
     public TableSchema withOrderColumns(List<Integer> newOrderColumns) {
         return withLayout(newOrderColumns, secondaryIndexes, sentinelIds);
     }

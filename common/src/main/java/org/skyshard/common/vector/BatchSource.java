@@ -17,4 +17,27 @@ public interface BatchSource extends AutoCloseable {
         Iterator<Batch> iterator = batches.iterator();
         return () -> iterator.hasNext() ? iterator.next() : null;
     }
+
+    /** Takes each of {@code sources} when the previous one has ended, and closes it. */
+    static BatchSource concatenate(Iterator<BatchSource> sources) {
+        return new BatchSource() {
+            private BatchSource current = () -> null;
+
+            @Override
+            public @Nullable Batch readBatch() {
+                Batch batch;
+                while ((batch = current.readBatch()) == null && sources.hasNext()) {
+                    close();
+                    current = sources.next();
+                }
+                return batch;
+            }
+
+            @Override
+            public void close() {
+                current.close();
+                current = () -> null;
+            }
+        };
+    }
 }

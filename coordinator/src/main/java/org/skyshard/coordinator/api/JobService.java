@@ -66,8 +66,8 @@ public interface JobService {
                 user, phase -> phase == JobPhase.QUEUED || phase == JobPhase.EXECUTING, Instant.MIN, Integer.MAX_VALUE);
     }
 
-    /** Returns the user's personal tables, with unqualified names. */
-    List<TableSchema> listPersonalTables(String user, UserRole role);
+    /** Returns the user's personal tables with unqualified names, and then those that others have shared, as {@code user_OWNER.NAME}. */
+    List<TableSchema> listPersonalTables(String user, UserRole role, Set<String> groups);
 
     /** Adds parameters and uploads to a PENDING job, replacing those of the same name. */
     void updateJob(String jobId, Map<String, String> parameters, List<AttachedTable> uploads);

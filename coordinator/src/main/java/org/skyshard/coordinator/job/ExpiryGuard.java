@@ -40,7 +40,7 @@ record ExpiryGuard(JobStorage storage) {
             List<String> holderIds = tryWriteMarker(record.getId(), markerMillis);
             // The new marker time makes earlier markers obsolete, so it needs a confirmed replica.
             if (!holderIds.isEmpty()) {
-                JobRemover.addFormerHolders(record, holderIds);
+                JobFiles.addFormerHolders(record, holderIds);
                 record.setRetentionMarkerTime(markerMillis);
             }
         }
@@ -125,7 +125,7 @@ record ExpiryGuard(JobStorage storage) {
     private boolean createsTable(JobRecord record) {
         try {
             return TableChanges.findChange(storage.files().readRequest(record).getParametersOrDefault("QUERY", ""))
-                    .filter(TableChange::isCreation)
+                    .filter(TableChange::storesRows)
                     .isPresent();
         } catch (SkyshardException _) {
             return record.getPhase() != JobRecord.Phase.COMPLETED;

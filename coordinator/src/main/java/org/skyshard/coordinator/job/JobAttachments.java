@@ -27,7 +27,6 @@ record JobAttachments(JobStore store, JobFiles files) {
                 .writeOutsideReserve(JobFiles.createName(jobId, "attachment"), data, files.getReplicaCount())
                 .toMessage();
         store.updateCurrentRecord(
-                jobId,
-                record -> JobRemover.addFormerHolders(record.putAttachments(name, file), file.getHolderIdsList()));
+                jobId, record -> JobFiles.addFormerHolders(record.putAttachments(name, file), file.getHolderIdsList()));
     }
 }

@@ -123,7 +123,7 @@ final class JobFileClassifier extends JobFileServiceGrpc.JobFileServiceImplBase 
             try {
                 var _ = storage.store()
                         .updateRecord(
-                                jobId, record -> JobRemover.addFormerHolders(record, List.of(report.getWorkerId())));
+                                jobId, record -> JobFiles.addFormerHolders(record, List.of(report.getWorkerId())));
                 return true;
             } catch (SkyshardException failure) {
                 LOG.debug("cannot add holder {} to job {}: {}", report.getWorkerId(), jobId, failure.getMessage());

@@ -116,8 +116,8 @@ record JobManager(
     }
 
     @Override
-    public List<TableSchema> listPersonalTables(String user, UserRole role) {
-        return tables.listPersonalTables(user, role, false);
+    public List<TableSchema> listPersonalTables(String user, UserRole role, Set<String> groups) {
+        return tables.listPersonalTables(user, role, groups, false);
     }
 
     @Override

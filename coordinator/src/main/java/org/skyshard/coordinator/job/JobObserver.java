@@ -14,6 +14,7 @@ import org.skyshard.coordinator.job.store.JobLease;
 import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.StoredTables;
 import org.skyshard.coordinator.job.store.WriteSequences;
+import org.skyshard.coordinator.job.table.TableOutput;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobResult;
@@ -28,7 +29,6 @@ import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.exchange.partial.RowGroupMeasurer;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.planner.api.PlannedQuery;
-import org.skyshard.planner.api.TableChange;
 
 /**
  * Records one attempt of a job: its start, its checkpoints and its result. The start, which pins the job's sources, is committed
@@ -81,10 +81,8 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         this.query = query;
         this.checkpointer = checkpointer;
         this.tracker = tracker;
-        TableChange change = query.tableChange();
-        this.tableChange = change == null
-                ? null
-                : new TableChangeRun(storage, outputServices.tables(), lease, query.user(), change);
+        this.tableChange =
+                query.tableChange() == null ? null : new TableChangeRun(storage, outputServices.tables(), lease, query);
         this.resultWriter = new ResultWriter(storage, outputServices, lease.key(), query.user());
         this.usage = outputServices.byteQuotas()
         .new JobUsage(
@@ -226,13 +224,10 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
                         stored.getPartIndexes(index).getDecodedByteCount()))
                 .sum();
         long expandedByteCount = output.estimateExpandedByteCount();
-        boolean prefersFile = tableChange != null || !storage.store().hasQuota(query.user());
-        Payload result = storage.files().writeResult(lease.key().getId(), stored, prefersFile);
         Consumer<JobRecord.Builder> completion = record -> record.setPhase(JobRecord.Phase.COMPLETED)
                 .setResultEncodingVersion(RowGroupMeasurer.ENCODING_VERSION)
                 .setEndTime(storage.clock().getMillis())
                 .setOutcomeTime(record.getRetainsOutcome() ? storage.clock().estimateLatestMillis() : 0)
-                .setResult(result)
                 .clearOpenWriteSequences()
                 .setByteCount(byteCount)
                 .setExpandedByteCount(expandedByteCount > byteCount ? expandedByteCount : 0)
@@ -242,9 +237,12 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
                 .setUnitCount(progress.plannedUnitCount())
                 .putAllCounters(progress.counters());
         if (tableChange == null) {
-            lease.updateRecord(completion);
+            Payload result = storage.files()
+                    .writeResult(lease.key().getId(), stored, !storage.store().hasQuota(query.user()));
+            lease.updateRecord(completion.andThen(record -> record.setResult(result)));
         } else {
-            tableChange.commitChange(completion);
+            tableChange.commitChange(new TableOutput(
+                    storage.files(), lease, stored, output.rowCount(), byteCount, completion, resultWriter::writeRows));
         }
     }
 

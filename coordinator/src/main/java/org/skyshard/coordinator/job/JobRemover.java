@@ -2,10 +2,8 @@ package org.skyshard.coordinator.job;
 
 import com.google.common.base.Preconditions;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.TreeSet;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.job.store.JobFiles;
@@ -99,7 +97,7 @@ final class JobRemover {
             storage.store()
                     .updateRecord(
                             jobId,
-                            record -> addFormerHolders(
+                            record -> JobFiles.addFormerHolders(
                                     record.clearRequest()
                                             .clearResult()
                                             .clearError()
@@ -110,12 +108,5 @@ final class JobRemover {
                 throw e;
             }
         }
-    }
-
-    /** Makes the job's tombstone wait for {@code workerIds}. */
-    static void addFormerHolders(JobRecord.Builder record, Collection<String> workerIds) {
-        Set<String> holderIds = new TreeSet<>(record.getFormerHolderIdsList());
-        holderIds.addAll(workerIds);
-        record.clearFormerHolderIds().addAllFormerHolderIds(holderIds);
     }
 }

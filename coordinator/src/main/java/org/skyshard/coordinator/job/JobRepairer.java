@@ -134,10 +134,10 @@ final class JobRepairer extends JobRepairServiceGrpc.JobRepairServiceImplBase {
                     if (repaired.hasResult()) {
                         current.setResult(repaired.getResult());
                     }
-                    JobRemover.addFormerHolders(current, repair.getReplacedHolderIds());
+                    JobFiles.addFormerHolders(current, repair.getReplacedHolderIds());
                 } else {
                     // Another change has won, so the record does not name the new copies.
-                    JobRemover.addFormerHolders(current, repair.listRetainedHolders());
+                    JobFiles.addFormerHolders(current, repair.listRetainedHolders());
                 }
             });
             return needsFiles(updated) && hasSamePayloads(updated, repaired);

@@ -26,6 +26,7 @@ import org.skyshard.coordinator.node.ClusterClock;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobRequest;
 import org.skyshard.coordinator.protocol.Payload;
+import org.skyshard.coordinator.protocol.PersonalTableList;
 import org.skyshard.coordinator.query.TableChanges;
 import org.skyshard.planner.api.TableChange;
 
@@ -172,14 +173,20 @@ record JobSubmitter(
                 .setEpoch(1);
         // The job may run long after its submission has failed with an unknown outcome, when the name has been reused.
         TableChanges.findChange(parameters.getOrDefault("QUERY", ""))
-                .filter(change -> change.kind() != TableChange.Kind.CREATE)
-                .ifPresent(change -> {
-                    String jobId = TableDirectory.getDroppedJobId(tables.listCurrentEntries(record.getUser()), change);
-                    if (change.isCreation()) {
-                        record.setReplacedJobId(jobId);
-                    } else {
-                        record.setDroppedJobId(jobId);
-                    }
-                });
+                .filter(change -> change.kind() != TableChange.Kind.CREATE && change.kind() != TableChange.Kind.REVOKE)
+                .ifPresent(change -> recordTarget(record, change, tables.listCurrentEntries(record.getUser())));
+    }
+
+    private static void recordTarget(
+            JobRecord.Builder record, TableChange change, List<PersonalTableList.Entry> entries) {
+        if (change.isDrop()) {
+            record.setDroppedJobId(TableDirectory.getDroppedJobId(entries, change));
+        } else if (change.kind() == TableChange.Kind.GRANT) {
+            TableDirectory.findEntry(entries, change.tableName())
+                    .ifPresent(entry ->
+                            record.setReplacedJobId(entry.getJobId()).setRevocationCount(entry.getRevocationCount()));
+        } else {
+            record.setReplacedJobId(TableDirectory.getDroppedJobId(entries, change));
+        }
     }
 }

@@ -32,18 +32,21 @@ import org.skyshard.coordinator.job.store.JobViews;
 import org.skyshard.coordinator.job.store.PhaseWaiter;
 import org.skyshard.coordinator.job.store.TableDirectory;
 import org.skyshard.coordinator.job.store.UsageLedger;
+import org.skyshard.coordinator.job.table.AbandonedCatalogs;
 import org.skyshard.coordinator.job.table.PersonalTables;
 import org.skyshard.coordinator.node.ClusterClock;
 import org.skyshard.coordinator.query.PartialLeases;
 import org.skyshard.coordinator.query.QueryMemoryBudget;
 import org.skyshard.coordinator.query.QueryPreparer;
 import org.skyshard.coordinator.query.QueryRunner;
+import org.skyshard.coordinator.release.PersonalCatalogs;
 import org.skyshard.exchange.memory.CoordinatorMemory;
 import org.skyshard.exchange.partial.PartialFetcher;
 
 /** Assembles the job components of a coordinator, and starts and stops their background tasks. */
 public final class JobSystem implements AutoCloseable {
     private static final Duration USAGE_MERGE_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration CATALOG_SWEEP_INTERVAL = Duration.ofSeconds(1);
     private static final Duration MINIMUM_SCRUB_INTERVAL = Duration.ofMillis(100);
 
     private final NodeInfo localNode;
@@ -59,6 +62,7 @@ public final class JobSystem implements AutoCloseable {
     private final BackgroundTask scrubbing;
     private final PhaseWaiter phaseWaiter;
     private final BackgroundTask usageMerging;
+    private final BackgroundTask catalogSweeping;
     private final SynchronousJobs synchronousJobs;
     private final JobService service;
     private volatile JobPolicy policy = JobPolicy.UNRESTRICTED;
@@ -95,8 +99,13 @@ public final class JobSystem implements AutoCloseable {
         UsageLedger usageLedger = new UsageLedger(metadataStore, store);
         this.usageMerging = new BackgroundTask("usage merge", USAGE_MERGE_INTERVAL, usageLedger::mergeChanges);
         ByteQuotas byteQuotas = new ByteQuotas(usageLedger);
-        PersonalTables tables =
-                new PersonalTables(memory, membership, metadataStore, store, files, directory, this::runStatement);
+        PersonalCatalogs catalogs =
+                new PersonalCatalogs(configuration, membership, channels, metadataStore, replicatedFiles, catalog);
+        PersonalTables tables = new PersonalTables(
+                memory, membership, metadataStore, store, files, catalog, catalogs, this::runStatement);
+        AbandonedCatalogs abandonedCatalogs = new AbandonedCatalogs(metadataStore, store, catalog, catalogs, clock);
+        this.catalogSweeping =
+                new BackgroundTask("personal catalog sweep", CATALOG_SWEEP_INTERVAL, abandonedCatalogs::dropCatalogs);
         JobStorage storage = new JobStorage(membership, metadataStore, catalog, store, files, clock);
         ExecutionServices execution = new ExecutionServices(
                 localNode,
@@ -180,6 +189,7 @@ public final class JobSystem implements AutoCloseable {
         sweeping.startWithRun();
         scrubbing.start();
         usageMerging.start();
+        catalogSweeping.start();
     }
 
     /** A coordinator that leaves may have tracked jobs with missing replicas, which a sweep of the new shares finds. */
@@ -196,6 +206,7 @@ public final class JobSystem implements AutoCloseable {
     @Override
     public void close() {
         usageMerging.close();
+        catalogSweeping.close();
         scrubbing.close();
         scrubber.close();
         sweeping.close();

@@ -90,7 +90,7 @@ record JobUpdater(
             }
             JobRequest merged = JobRequests.mergeRequests(earlier, update);
             checkUploadBytes(jobId, merged, update);
-            JobRemover.addFormerHolders(record, record.getRequest().getFile().getHolderIdsList());
+            JobFiles.addFormerHolders(record, record.getRequest().getFile().getHolderIdsList());
             record.setRequest(files.writePayload(jobId, merged));
             fileGuard.checkHolders(update, record.getRequest(), workers);
         });

@@ -21,6 +21,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.concurrent.Subscription;
@@ -172,6 +173,15 @@ final class ResultWriter implements AutoCloseable {
             addPart(part, result);
         }
         return result;
+    }
+
+    /** Returns further parts, once all replicas are synced. Call it after {@link #writeParts}. */
+    JobResult writeRows(long byteCount, Supplier<BatchSource> rows) throws InterruptedException {
+        JobResult.Builder result = JobResult.newBuilder();
+        for (CompletableFuture<StoredPart> file : packer.packRows(user, byteCount, rows, this::startPackedPart)) {
+            addPart(new PendingPart(file, List.of(), false), result);
+        }
+        return result.build();
     }
 
     private List<PendingPart> startParts(List<Partial> partials, long rowCount, @Nullable Stage stage)

@@ -15,7 +15,7 @@ import org.skyshard.coordinator.query.StreamedResult;
 import org.skyshard.planner.api.ObjectType;
 import org.skyshard.planner.api.TableChange;
 
-/** The one-row results of CREATE and DROP statements, from the job's record or its outcome record. */
+/** The one-row results of the statements that change {@code mydb}, from the job's record or its outcome record. */
 final class StatementResults {
     private static final ColumnSchema TABLE_NAME = new ColumnSchema("table_name", DataType.VARCHAR);
 
@@ -24,7 +24,7 @@ final class StatementResults {
     static QueryResult describeCreation(JobRecord record, String tableName) {
         ObjectType type = ObjectType.fromNumber(record.getObjectType());
         if (type != ObjectType.TABLE) {
-            return describeName(record, type, tableName);
+            return describeName(record, new TableChange(TableChange.Kind.CREATE, type, tableName));
         }
         return createResult(
                 record.getRelease(),
@@ -32,18 +32,17 @@ final class StatementResults {
                         TABLE_NAME,
                         new ColumnSchema("row_count", DataType.BIGINT),
                         new ColumnSchema("byte_count", DataType.BIGINT)),
-                List.of(SchemaNames.MYDB + "." + tableName, record.getRowCount(), record.getByteCount()));
+                List.of(
+                        SchemaNames.MYDB + "." + tableName,
+                        record.getRowCount() - record.getMergedRowCount(),
+                        record.getByteCount() - record.getMergedByteCount()));
     }
 
-    static QueryResult describeDrop(JobRecord record, TableChange change) {
-        return describeName(record, change.objectType(), change.tableName());
-    }
-
-    private static QueryResult describeName(JobRecord record, ObjectType type, String name) {
+    static QueryResult describeName(JobRecord record, TableChange change) {
         return createResult(
                 record.getRelease(),
-                List.of(new ColumnSchema(type.getNoun() + "_name", DataType.VARCHAR)),
-                List.of(SchemaNames.MYDB + "." + name));
+                List.of(new ColumnSchema(change.getNameColumn(), DataType.VARCHAR)),
+                List.of(SchemaNames.MYDB + "." + change.tableName()));
     }
 
     private static QueryResult createResult(String release, List<ColumnSchema> columns, List<Object> row) {

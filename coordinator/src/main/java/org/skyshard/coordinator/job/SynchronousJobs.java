@@ -16,7 +16,7 @@ import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.query.TableChanges;
 import org.skyshard.exchange.Failures;
 
-/** Runs a synchronous CREATE TABLE or DROP TABLE as a job, which is deleted afterwards. Thread-safe. */
+/** Runs a synchronous statement that changes {@code mydb} as a job, which is deleted afterwards. Thread-safe. */
 record SynchronousJobs(JobSubmitter submitter, JobUpdater updater, PhaseWaiter phaseWaiter) {
     private static final Duration WAIT_INTERVAL = Duration.ofMinutes(1);
 
@@ -44,7 +44,7 @@ record SynchronousJobs(JobSubmitter submitter, JobUpdater updater, PhaseWaiter p
         }
         String createdName = TableDirectory.getCreatedName(record);
         return createdName.isEmpty()
-                ? StatementResults.describeDrop(
+                ? StatementResults.describeName(
                         record, TableChanges.findChange(request.sql()).orElseThrow())
                 : StatementResults.describeCreation(record, createdName);
     }

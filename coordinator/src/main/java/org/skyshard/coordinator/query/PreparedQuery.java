@@ -15,7 +15,7 @@ import org.skyshard.planner.api.TableChange;
  * A planned query, which pins its sources until it is closed.
  *
  * @param plan with the request's row limit applied, plus one row to detect an overflow
- * @param tableChange null unless the statement is CREATE TABLE or DROP TABLE
+ * @param tableChange null for a query
  * @param releaseName the pinned release, which results name; empty if the query reads none
  * @param replanner null unless the first plan keeps rows
  */

@@ -26,6 +26,7 @@ import org.skyshard.planner.api.PlannedQuery;
 import org.skyshard.planner.api.PlannerOptions;
 import org.skyshard.planner.api.PlanningContext;
 import org.skyshard.planner.api.Replanner;
+import org.skyshard.planner.api.TableChange;
 import org.skyshard.planner.cache.PlanCache;
 import org.skyshard.planner.syntax.QueryText;
 
@@ -133,10 +134,12 @@ public final class QueryPreparer {
                 membership, catalog, tapSchema, getUserTables(), request, queryId, earlierVersions, new QuerySources());
         try {
             PlannedQuery planned = planning.apply(request.sql(), context);
-            if (planned.tableChange() != null) {
+            TableChange change = planned.tableChange();
+            if (change != null) {
                 request.role().checkPersonalTables();
+                change = context.resolveParent(change);
             }
-            PinnedRelease release = context.sources().release;
+            PinnedRelease release = context.sources().isReleaseHidden ? null : context.sources().release;
             // MAXREC limits a response, never a stored table.
             OptionalLong rowLimit = planned.tableChange() == null ? request.rowLimit() : OptionalLong.empty();
             OptionalLong planLimit = planned.mode() == PlannedQuery.Mode.EXECUTE ? rowLimit : OptionalLong.empty();
@@ -150,7 +153,7 @@ public final class QueryPreparer {
                     rowLimit,
                     context.sources(),
                     release == null ? "" : release.getManifest().getSchema().name(),
-                    planned.tableChange(),
+                    change,
                     planned.unpartitionedRowCount(),
                     request.retries(),
                     replanner == null

@@ -253,7 +253,7 @@ public final class QueryRunner {
             interactiveCount.increment();
             // A DROP TABLE reads nothing, and may free the disk space that other jobs wait for.
             TableChange change = query.tableChange();
-            boolean needsTicket = registration.isJob() && (change == null || change.isCreation());
+            boolean needsTicket = registration.isJob() && (change == null || change.storesRows());
             try (AdmissionQueue.Ticket ticket = needsTicket ? interactiveJobs.enqueue(query.user()) : null) {
                 if (ticket != null) {
                     registration.setQueued(true);

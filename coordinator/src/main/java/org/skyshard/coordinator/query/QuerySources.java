@@ -41,7 +41,9 @@ public final class QuerySources implements AutoCloseable {
     /** A scan of at most this share of the chunks does not wait for the full scans' pass. */
     private static final double MAXIMUM_REGIONAL_SHARE = 0.25;
 
+    /** By the keys of {@link PinnedVersions#catalogHashes}. Two spellings of a name may have pinned the same catalog. */
     final Map<String, PinnedRelease> catalogs = new TreeMap<>();
+
     final Map<String, UserTables.PinnedTable> userTables = new TreeMap<>();
 
     /** The tables of kinds ATTACHED and RESULT. */
@@ -49,6 +51,9 @@ public final class QuerySources implements AutoCloseable {
 
     @Nullable
     PinnedRelease release;
+
+    /** The release only stores a personal table, and the user may not read it. */
+    boolean isReleaseHidden;
 
     private final Supplier<ByteString> hash = Suppliers.memoize(this::computeHash);
 
@@ -76,11 +81,18 @@ public final class QuerySources implements AutoCloseable {
     }
 
     public PinnedVersions getVersions() {
+        Map<String, String> resultJobIds = new TreeMap<>();
+        userTables.forEach((name, table) -> {
+            List<String> jobIds = table.listJobIds();
+            for (int index = 0; index < jobIds.size(); index++) {
+                resultJobIds.put(PinnedVersions.getSegmentKey(name, index), jobIds.get(index));
+            }
+        });
         return new PinnedVersions(
                 release == null ? "" : release.getManifest().getName(),
                 release == null ? "" : release.getManifest().getHash(),
                 Maps.transformValues(catalogs, catalog -> catalog.getManifest().getHash()),
-                Maps.transformValues(userTables, UserTables.PinnedTable::getJobId));
+                resultJobIds);
     }
 
     /** Identifies all data that the query reads, other than its uploads. Call it after planning. */
@@ -127,11 +139,20 @@ public final class QuerySources implements AutoCloseable {
 
     /** Returns the release, if any, and the catalogs. */
     List<PinnedRelease> listReleases() {
-        List<PinnedRelease> releases = new ArrayList<>(catalogs.values());
+        List<PinnedRelease> releases = new ArrayList<>();
+        for (PinnedRelease catalog : catalogs.values()) {
+            if (releases.stream().noneMatch(other -> hasManifest(other, catalog.getManifest()))) {
+                releases.add(catalog);
+            }
+        }
         if (release != null) {
             releases.addFirst(release);
         }
         return releases;
+    }
+
+    private static boolean hasManifest(PinnedRelease pin, ReleaseManifest manifest) {
+        return pin.getManifest().getHash().equals(manifest.getHash());
     }
 
     QueryManifests getManifests() {
@@ -145,7 +166,11 @@ public final class QuerySources implements AutoCloseable {
         }
         ReleaseManifest manifest = getManifests().getManifest(table);
         return new ExtendedRelease(
-                Objects.requireNonNull(catalogs.getOrDefault(manifest.getName(), release)), manifest);
+                listReleases().stream()
+                        .filter(pin -> hasManifest(pin, manifest))
+                        .findFirst()
+                        .orElseThrow(),
+                manifest);
     }
 
     /** Returns the release or catalog whose units hold a table's own indexes, which for a value-added table is its catalog. */
@@ -186,7 +211,7 @@ public final class QuerySources implements AutoCloseable {
         List<String> hashes = new ArrayList<>(
                 Lists.transform(listReleases(), pin -> pin.getManifest().getHash()));
         List<String> resultJobIds = userTables.values().stream()
-                .map(UserTables.PinnedTable::getJobId)
+                .flatMap(table -> table.listJobIds().stream())
                 .toList();
         ChunkReplicas replicas = new PlacedReplicas(Suppliers.memoize(() -> getRelease(stage.getSliceTable())));
         if (stage.getKind() == Stage.Kind.CHUNKS) {
@@ -217,7 +242,10 @@ public final class QuerySources implements AutoCloseable {
 
     @Override
     public void close() {
-        listReleases().forEach(PinnedRelease::close);
+        if (release != null) {
+            release.close();
+        }
+        catalogs.values().forEach(PinnedRelease::close);
         userTables.values().forEach(UserTables.PinnedTable::close);
     }
 }

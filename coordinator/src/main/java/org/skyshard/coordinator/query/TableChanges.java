@@ -15,11 +15,11 @@ import org.skyshard.planner.syntax.AdqlParser;
 import org.skyshard.planner.syntax.QueryText;
 import org.skyshard.planner.syntax.SqlErrors;
 
-/** Recognizes CREATE and DROP statements without planning them. */
+/** Recognizes the statements that change {@code mydb} without planning them. */
 public final class TableChanges {
     /** Spares a query a second run of the lexer, unless it starts with no word, as with a comment, and has a keyword. */
-    private static final Pattern POSSIBLE_CHANGE =
-            Pattern.compile("\\s*+(?:[^a-z].*?)?(?:CREATE|DROP)\\b", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+    private static final Pattern POSSIBLE_CHANGE = Pattern.compile(
+            "\\s*+(?:[^a-z].*?)?(?:CREATE|DROP|INSERT|GRANT|REVOKE)\\b", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
     private static final Pattern SCHEMA_NAME = Pattern.compile(SchemaNames.MYDB, Pattern.CASE_INSENSITIVE);
 
@@ -28,6 +28,10 @@ public final class TableChanges {
     private static final Pattern CREATION = Pattern.compile(
             " CREATE\\b(?: (OR\\b REPLACE\\b )?(TABLE|FUNCTION|MODEL)\\b(?: \"?mydb\"? \\. \"?(\\w++))?)?"
                     .replace(" ", SPACE_AND_COMMENTS),
+            Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+
+    private static final Pattern INSERTION = Pattern.compile(
+            " INSERT\\b(?: INTO\\b \"?mydb\"? \\. \"?(\\w++))?".replace(" ", SPACE_AND_COMMENTS),
             Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
     private static final Pattern QUERY = Pattern.compile(
@@ -39,7 +43,7 @@ public final class TableChanges {
     private TableChanges() {}
 
     /**
-     * Returns nothing for a query, and for a DROP whose syntax error planning reports. A CREATE is only matched, since lexing
+     * Returns nothing for a query, and for another statement whose syntax error planning reports. A CREATE or INSERT is only matched, since lexing
      * its query would take memory outside any budget.
      */
     public static Optional<TableChange> findChange(String sql) {
@@ -52,6 +56,10 @@ public final class TableChanges {
                     Strings.nullToEmpty(creation.group(3))));
         } else if (QUERY.matcher(sql).lookingAt()) {
             return Optional.empty();
+        }
+        Matcher insertion = INSERTION.matcher(sql);
+        if (insertion.lookingAt()) {
+            return Optional.of(new TableChange(TableChange.Kind.INSERT, Strings.nullToEmpty(insertion.group(1))));
         }
         try {
             return POSSIBLE_CHANGE.matcher(sql).lookingAt()
@@ -68,8 +76,11 @@ public final class TableChanges {
         }
     }
 
+    /** Also returns true for REVOKE, which no quota may prevent either. */
     public static boolean dropsTable(String sql) {
-        return findChange(sql).filter(change -> !change.isCreation()).isPresent();
+        return findChange(sql)
+                .filter(change -> change.isDrop() || change.kind() == TableChange.Kind.REVOKE)
+                .isPresent();
     }
 
     public static boolean createsModel(String sql) {

@@ -1,6 +1,8 @@
 package org.skyshard.coordinator.query;
 
 import java.util.List;
+import java.util.Set;
+import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.coordinator.api.QueryRequest;
@@ -11,10 +13,15 @@ import org.skyshard.planner.api.ObjectType;
 
 /** The personal tables and job results that queries can read. Thread-safe. */
 public interface UserTables {
+    sealed interface PinnedObject permits PinnedTable, PinnedCatalog {}
+
+    /** A partitioned table, which is the only one of its catalog. */
+    record PinnedCatalog(PinnedRelease catalog) implements PinnedObject {}
+
     /** A table whose rows stay readable until it is closed. */
-    interface PinnedTable extends AutoCloseable {
-        /** Returns the ID of the job whose result holds the rows. */
-        String getJobId();
+    non-sealed interface PinnedTable extends PinnedObject, AutoCloseable {
+        /** Returns the IDs of the jobs whose results hold the rows. */
+        List<String> listJobIds();
 
         AttachedTable getTable();
 
@@ -27,23 +34,26 @@ public interface UserTables {
         void close();
     }
 
-    /** Pins the table, function or model of schema {@code mydb} or {@code myjobs}. Throws INVALID_QUERY, naming {@code expectedType}, if there is none. */
-    PinnedTable pinTable(
+    /**
+     * Pins a table, function or model of {@code mydb}, {@code user_OWNER} or {@code myjobs}. Throws INVALID_QUERY, naming {@code expectedType},
+     * if there is none that the user may read.
+     */
+    PinnedObject pinObject(
             QueryRequest request, String queryId, ObjectType expectedType, String schemaName, String tableName);
 
-    /** Opens the result of a job, on which the caller holds a durable pin, as the table {@code qualifiedName}. */
-    PinnedTable reopenTable(String jobId, String qualifiedName);
+    /** Opens the results of jobs, on which the caller holds durable pins, as the table {@code qualifiedName}. */
+    PinnedTable reopenTable(List<String> jobIds, String qualifiedName);
 
     /**
-     * Returns the user's personal tables, with unqualified names.
+     * Returns the user's personal tables with unqualified names, and then those that others have shared, as {@code user_OWNER.NAME}.
      *
      * @param needsColumns whether a table whose replicas are unreachable is an error, instead of being listed without columns
      */
-    List<TableSchema> listPersonalTables(String user, UserRole role, boolean needsColumns);
+    List<TableSchema> listPersonalTables(String user, UserRole role, Set<String> groups, boolean needsColumns);
 
     /** Returns whether an earlier request has used the idempotency key of {@code request}. */
     boolean isRepeated(QueryRequest request);
 
-    /** Runs a CREATE or DROP statement, and waits for its result. */
+    /** Runs a statement that changes {@code mydb}, and waits for its result. */
     QueryResult executeTableChange(QueryRequest request);
 }

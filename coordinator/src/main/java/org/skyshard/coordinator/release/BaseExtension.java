@@ -58,10 +58,11 @@ final class BaseExtension {
                 schemas.stream().map(table -> new long[table.columns().size()]).toArray(long[][]::new);
     }
 
-    /** Returns null unless the context extends a partitioned table. */
+    /** Returns null unless the context extends a partitioned or child table. */
     static @Nullable BaseExtension findExtension(BaseRelease base, PhaseContext context, PhaseRunner runner) {
         return context.getTablesList().stream()
-                        .anyMatch(table -> table.getExtendsBase() && table.getIndexShardCount() > 0)
+                        .anyMatch(table -> table.getExtendsBase()
+                                && !table.getSchema().getKind().equals(TableKind.REPLICATED.name()))
                 ? new BaseExtension(base, context.getTablesList(), runner)
                 : null;
     }

@@ -101,7 +101,7 @@ final class BaseRelease {
                                 + table.name().text() + "'; give it the mode append or replace");
             }
 
-            if (table.parent() != null) {
+            if (table.parent() != null && manifest.getParentHash().isEmpty()) {
                 checkParent(table.name().text(), table.parent().text(), table.parent());
             }
         }
@@ -230,7 +230,7 @@ final class BaseRelease {
 
     /** Returns whether the load reads all the base's rows of the table and writes them again, because they refer to those of a replaced parent. */
     boolean isRewritten(TableSchema table) {
-        return isRetained(table.name()) && !isRetained(table.getSliceTable());
+        return isRetained(table.name()) && !hasRetainedParent(table.getSliceTable());
     }
 
     /** Returns whether the load adds to the base's files of the table. New rows in any shared chunk may split it, which affects all its tables. */
@@ -242,13 +242,18 @@ final class BaseRelease {
                 ? loadedTables.containsKey(table.name())
                 : load.tables().stream()
                         .anyMatch(loaded -> loaded.kind() != TableKind.REPLICATED
-                                && isRetained(Objects.requireNonNullElse(loaded.parent(), loaded.name())
+                                && hasRetainedParent(Objects.requireNonNullElse(loaded.parent(), loaded.name())
                                         .text()));
     }
 
     /** Returns the base's entry of a table whose rows the derived release has; otherwise the default instance. */
     TableEntry getRetainedEntry(String table) {
         return isRetained(table) ? requireNonNull(baseTables.get(table)) : TableEntry.getDefaultInstance();
+    }
+
+    /** The parent of a value-added table belongs to another release, and so never changes. */
+    private boolean hasRetainedParent(String sliceTable) {
+        return isRetained(sliceTable) || !manifest.getParentHash().isEmpty();
     }
 
     private boolean isRetained(String table) {

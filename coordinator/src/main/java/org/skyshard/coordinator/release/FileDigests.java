@@ -20,8 +20,11 @@ final class FileDigests {
     /** Records a unit of ROUTE_ROWS or WRITE_REPLICATED. */
     void addResult(UnitRequest unit, UnitResult result) {
         for (int split = 0; split < result.getSplitDigestsCount(); split++) {
-            digests.row(unit.getTable())
-                    .merge(unit.getSplits(split).getName(), result.getSplitDigests(split), Long::sum);
+            // An INSERT may repeat the rows of an earlier one.
+            if (!unit.getSplits(split).hasResultRows()) {
+                digests.row(unit.getTable())
+                        .merge(unit.getSplits(split).getName(), result.getSplitDigests(split), Long::sum);
+            }
         }
     }
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.DataType;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.ingest.manifest.LoadManifest;
@@ -323,11 +324,18 @@ final class InputPlan {
         }
         InspectedTable input = inputs.get(table);
         long textBytes = types.stream().anyMatch(DataType::isBytes)
-                ? input.getFileBytes()
-                        / Math.max(256, input.getRowCount())
-                        / (types.stream().anyMatch(DataType::isArray) ? 1 : TEXT_EXPANSION)
+                ? input.getFileBytes() / Math.max(256, input.getRowCount()) / getExpansion(types)
                 : 0;
         return Math.max(valueBytes, textBytes);
+    }
+
+    /** Returns the size of the files from which {@link #estimateRowBytes} infers values of {@code byteCount} bytes. */
+    static long estimateTextFileBytes(List<ColumnSchema> columns, long byteCount) {
+        return byteCount * getExpansion(ColumnTypes.getTypes(columns));
+    }
+
+    private static int getExpansion(List<DataType> types) {
+        return types.stream().anyMatch(DataType::isArray) ? 1 : TEXT_EXPANSION;
     }
 
     private static int getValueBytes(DataType type) {

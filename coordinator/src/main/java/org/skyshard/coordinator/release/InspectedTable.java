@@ -37,6 +37,15 @@ final class InspectedTable {
                 .toList();
     }
 
+    /** Creates a table of one input whose layout and splits are known, and which has no units. */
+    InspectedTable(FileLayout layout, List<InputSplit> splits, long byteCount) {
+        fileBytes = byteCount;
+        units = List.of();
+        layoutsByUnit.put(0, List.of(layout));
+        splitsByUnit.put(0, splits);
+        rowCount = splits.stream().mapToLong(InputSplit::getRowCount).sum();
+    }
+
     List<UnitRequest> getUnits() {
         return units;
     }

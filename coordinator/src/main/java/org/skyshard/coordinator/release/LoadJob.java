@@ -163,7 +163,11 @@ final class LoadJob {
                 getDirectoryPrefix() + UUID.randomUUID().toString().substring(0, 8) + source.getDirectorySuffix();
         LoadRecord record = catalog.beginLoad(
                 name,
-                new LoadRecord(directory, directoryGuard.createRecordData(createSettings()), source.getBaseHash()));
+                new LoadRecord(
+                        directory,
+                        directoryGuard.createRecordData(createSettings()),
+                        source.getBaseHash(),
+                        source.getOwner()));
         adoptReservation(record);
         checksSpace = record.directory().equals(directory)
                 && configuration.settings().getValue(NodeSettings.LOAD_CHECK_SPACE);
@@ -229,6 +233,11 @@ final class LoadJob {
                     failure.getMessage()
                             + (isResumable ? "; repeat the command to resume, or drop release " + name : ""));
         }
+    }
+
+    /** Stages the release on the calling thread, and throws a failure instead of reporting it. The caller drops what remains of it. */
+    void stageRelease(LoadRecord record) throws InterruptedException {
+        runAttempts(record.directory(), parseSettings(record));
     }
 
     private void runAttempts(String initialDirectory, LoadSettings settings) throws InterruptedException {
@@ -507,10 +516,7 @@ final class LoadJob {
     }
 
     private @Nullable ReleaseStatus findStatus() {
-        return catalog.listReleases().stream()
-                .filter(release -> release.name().equals(name))
-                .findFirst()
-                .orElse(null);
+        return catalog.findRelease(name).orElse(null);
     }
 
     private String getDirectory(ReleaseStatus status) {

@@ -16,7 +16,7 @@ import org.skyshard.ingest.proto.PhaseContext;
 import org.skyshard.storage.release.ReleaseManifest;
 
 /** Where a release's rows come from. */
-sealed interface LoadSource extends ReleaseSource permits FileSource, GeneratorSource {
+sealed interface LoadSource extends ReleaseSource permits FileSource, GeneratorSource, ResultSource {
     /**
      * Everything that writing the release needs.
      *

@@ -53,6 +53,13 @@ final class ParentRelease {
         }
     }
 
+    /** {@code table} names a partitioned table of {@code manifest} exactly. */
+    static ParentRelease fromTable(ReleaseCatalog catalog, ReleaseManifest manifest, String table) {
+        ParentRelease parent = new ParentRelease(catalog, manifest);
+        parent.tablesByReference.put(table, manifest.getSchema().getTable(table));
+        return parent;
+    }
+
     private void resolveReference(ManifestValue reference) {
         tablesByReference.put(
                 reference.text(),

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.proto.CatalogOwner;
 import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.ingest.proto.LoadSettings;
 import org.skyshard.storage.release.ReleaseManifest;
@@ -19,6 +20,11 @@ sealed interface ReleaseSource permits LoadSource, RestoreSource {
      */
     record WrittenRelease(
             ReleaseManifest manifest, Placement placement, Map<String, String> totals, ReleaseRecord properties) {}
+
+    /** Returns null unless the load stores a personal table. */
+    default @Nullable CatalogOwner getOwner() {
+        return null;
+    }
 
     String getRelease();
 

@@ -53,7 +53,7 @@ final class ReleaseWriter {
     private final Placement placement;
 
     private final @Nullable BaseRelease base;
-    /** Null unless the release shares units with its base. */
+    /** Null unless the release shares units with its base, and has no parent. */
     private final @Nullable Placement basePlacement;
 
     private final Map<String, NodeInfo> workersById;
@@ -94,7 +94,7 @@ final class ReleaseWriter {
         unitBytes = byteCounts.toLongArray();
         ParentRelease parent = source.getParent();
         base = source.getBase();
-        basePlacement = base != null && base.sharesUnits() ? base.getPlacement() : null;
+        basePlacement = base != null && base.sharesUnits() && parent == null ? base.getPlacement() : null;
         placement = base != null && basePlacement != null
                 ? basePlacement.selectUnits(mapWrittenUnits(base.getManifest(), source.getRelease()))
                 : parent != null
@@ -143,7 +143,7 @@ final class ReleaseWriter {
 
     /** Returns the placement of {@code release}, which is the result of {@link #writeRelease}. */
     Placement getPlacement(ReleaseManifest release) {
-        if (base == null) {
+        if (base == null || !release.getParentHash().isEmpty()) {
             return placement;
         }
         return basePlacement != null

@@ -3,10 +3,13 @@ package org.skyshard.coordinator.tapschema;
 import static org.skyshard.coordinator.tapschema.AdqlIdentifiers.formatIdentifier;
 import static org.skyshard.coordinator.tapschema.AdqlIdentifiers.formatTableName;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.geometry.BoundsColumns;
@@ -57,20 +60,42 @@ public record PublishedSchema(String name, String description, List<Table> table
         return schemas;
     }
 
-    /** Inserts the schema {@code mydb} before TAP_SCHEMA, unless it has no tables. */
+    /** Returns true for {@code mydb} and {@code user_OWNER}, and for a release that has such a name. */
+    public static boolean isPersonal(String name) {
+        return SchemaNames.findPersonalSchema(CharMatcher.is('"').trimFrom(name)) != null;
+    }
+
+    /**
+     * Inserts {@code mydb} and each {@code user_OWNER} that has a table before TAP_SCHEMA. The name of a shared table is qualified. A
+     * release hides the schema of its name, as it does in a query.
+     */
     public static List<PublishedSchema> addPersonalTables(List<PublishedSchema> schemas, List<TableSchema> tables) {
-        List<PublishedSchema> extended = new ArrayList<>(schemas);
-        if (!tables.isEmpty()) {
-            extended.add(
-                    schemas.size() - 1,
-                    new PublishedSchema(
-                            SchemaNames.MYDB,
-                            "Your personal tables",
-                            tables.stream()
-                                    .map(table -> describeTable(
-                                            formatTableName(SchemaNames.MYDB, table.name()), table, false, List.of()))
-                                    .toList()));
+        Map<String, List<Table>> tablesBySchema = new LinkedHashMap<>();
+        for (TableSchema table : tables) {
+            int separatorIndex = table.name().lastIndexOf('.');
+            String schemaName =
+                    separatorIndex < 0 ? SchemaNames.MYDB : table.name().substring(0, separatorIndex);
+            tablesBySchema
+                    .computeIfAbsent(schemaName, _ -> new ArrayList<>())
+                    .add(describeTable(
+                            formatTableName(schemaName, table.name().substring(separatorIndex + 1)),
+                            table,
+                            table.hasPosition(),
+                            List.of()));
         }
+        List<PublishedSchema> extended = new ArrayList<>(schemas);
+        tablesBySchema.forEach((schemaName, described) -> {
+            if (schemas.stream().noneMatch(schema -> schema.name().equalsIgnoreCase(formatIdentifier(schemaName)))) {
+                extended.add(
+                        extended.size() - 1,
+                        new PublishedSchema(
+                                formatIdentifier(schemaName),
+                                schemaName.equals(SchemaNames.MYDB)
+                                        ? "Your personal tables"
+                                        : "Shared by " + schemaName.substring(SchemaNames.USER_PREFIX.length()),
+                                described));
+            }
+        });
         return extended;
     }
 

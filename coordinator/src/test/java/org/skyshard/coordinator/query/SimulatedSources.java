@@ -19,8 +19,8 @@ public final class SimulatedSources {
                 return AttachedTables.createTable(
                         tableName, List.of(new ColumnSchema("id", DataType.BIGINT)), List.of());
             }
-            Preconditions.checkState(method.getName().equals("getJobId"), "unsupported method %s", method);
-            return jobId;
+            Preconditions.checkState(method.getName().equals("listJobIds"), "unsupported method %s", method);
+            return List.of(jobId);
         }));
         return sources;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +30,11 @@ class TableChangesTest {
     void findsAStatementAfterSpacesAndComments(String prefix) {
         assertThat(TableChanges.findChange(prefix + "drop table mydb.t"))
                 .contains(new TableChange(TableChange.Kind.DROP, "t"));
+        assertThat(TableChanges.findChange(prefix + "insert into" + prefix + " mydb.t select 1"))
+                .contains(new TableChange(TableChange.Kind.INSERT, "t"));
+        assertThat(TableChanges.findChange(prefix + "grant select on mydb.t to public, \"public\", group g"))
+                .map(TableChange::grantees)
+                .contains(List.of("PUBLIC", "USER public", "GROUP g"));
         assertThat(TableChanges.findChange(prefix + "SELECT 'drop table mydb.t'"))
                 .isEmpty();
     }

@@ -99,6 +99,7 @@ final class LoadCluster implements AutoCloseable {
                 runtime.getChannels(),
                 runtime.getFileStore(),
                 runtime.getRemoteFiles(),
+                runtime.getReplicatedFiles(),
                 runtime.getWorkerReleases(),
                 false);
         runtime.getServer().addService(() -> ServerInterceptors.intercept(service, new UnitInterceptor(id)));

@@ -74,7 +74,7 @@ public final class ManifestParser {
             .toList();
     private static final List<LoadManifest.Mode> MODES =
             List.of(LoadManifest.Mode.APPEND, LoadManifest.Mode.REPLACE, LoadManifest.Mode.DROP);
-    private static final double DEFAULT_OVERLAP_ARCSEC = 60;
+    public static final double DEFAULT_OVERLAP_ARCSEC = 60;
     private static final int MAXIMUM_OVERLAP_ARCSEC = 36_000;
     private static final int MAXIMUM_CODE_POINTS = 64 << 20;
 

@@ -1,7 +1,6 @@
 package org.skyshard.ingest.unit;
 
 import com.google.common.collect.Iterators;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -81,7 +80,7 @@ final class BaseFiles implements AutoCloseable {
 
     /** As {@link #readFiles}. Each batch is valid only until the next one is read. */
     BatchSource openFiles(FileEntry entry, int columnCount) {
-        return concatenateSources(Iterators.transform(
+        return BatchSource.concatenate(Iterators.transform(
                 FileParts.listFiles(entry).iterator(),
                 file -> getReader().openColumns(file, listColumns(columnCount), 0)));
     }
@@ -109,29 +108,12 @@ final class BaseFiles implements AutoCloseable {
         }
     }
 
-    static BatchSource concatenateSources(Iterator<BatchSource> sources) {
-        return new BatchSource() {
-            private BatchSource current = () -> null;
-
-            @Override
-            public @Nullable Batch readBatch() {
-                Batch batch;
-                while ((batch = current.readBatch()) == null && sources.hasNext()) {
-                    current = sources.next();
-                }
-                return batch;
-            }
-        };
-    }
-
     private static List<Integer> listColumns(int columnCount) {
         return IntStream.range(0, columnCount).boxed().toList();
     }
 
     private ReleaseManifest getManifest() {
-        return phase.getStoredParents()
-                .releases()
-                .getManifest(phase.getContext().getParentHash());
+        return phase.getStoredParents().releases().getManifest(phase.getBaseHash());
     }
 
     private ChunkColumnReader getReader() {

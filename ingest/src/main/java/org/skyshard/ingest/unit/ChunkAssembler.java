@@ -102,8 +102,7 @@ final class ChunkAssembler {
             });
             writer.writeTable(
                     schema.name(),
-                    BaseFiles.concatenateSources(
-                            List.of(unmovedRows, sortedRows).iterator()));
+                    BatchSource.concatenate(List.of(unmovedRows, sortedRows).iterator()));
         }
         try (StableSorter sorter = createParentSorter()) {
             input.readOverlapRows(table, (unit, rows) -> sortParents(sorter, unit, rows));
@@ -207,7 +206,7 @@ final class ChunkAssembler {
             writer.writeChildren(
                     schema.name(),
                     childOffsets,
-                    BaseFiles.concatenateSources(List.of(children.finish(childOffsets), sortedOrphans)
+                    BatchSource.concatenate(List.of(children.finish(childOffsets), sortedOrphans)
                             .iterator()),
                     input.openKeptFiles(child));
         }

@@ -2,6 +2,7 @@ package org.skyshard.ingest.unit;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.geometry.BoundsColumns;
 import org.skyshard.common.schema.ColumnSchema;
@@ -44,7 +45,7 @@ final class InputReader {
         for (InputSplit split : unit.getSplitsList()) {
             InputReader reader = new InputReader(table, split);
             long fileSource = InputSplits.getSource(unit.getUnit(), unitRow) - split.getFirstRow();
-            ColumnGroups.readSplit(split, fileColumns, context, fileRows -> {
+            Consumer<Batch> fileConsumer = fileRows -> {
                 context.checkCancelled();
                 Batch rows =
                         converter == null ? fileRows : converter.convertRows(fileRows, reader.file, reader.fileRow);
@@ -53,7 +54,12 @@ final class InputReader {
                         fileSource + reader.fileRow,
                         GeometryConverter.convertRows(table, rows, reader.file, reader.fileRow));
                 reader.fileRow += rows.rowCount();
-            });
+            };
+            if (split.hasResultRows()) {
+                phase.getResultSplits().readSplit(split, fileColumns, fileConsumer);
+            } else {
+                ColumnGroups.readSplit(split, fileColumns, context, fileConsumer);
+            }
             unitRow += split.getRowCount();
         }
     }

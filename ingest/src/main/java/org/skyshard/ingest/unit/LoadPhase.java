@@ -34,10 +34,13 @@ public final class LoadPhase {
     private final ChunkMap chunks;
     private final ShuffleReader input;
     private final StoredParents storedParents;
+    private final ResultSplits resultSplits;
     private final Supplier<CatalogGenerator> generator;
     private final Map<Integer, IndexChunks> indexChunksByTable = new ConcurrentHashMap<>();
 
-    public LoadPhase(PhaseContext context, ShuffleReader input, StoredParents storedParents) {
+    public LoadPhase(
+            PhaseContext context, ShuffleReader input, StoredParents storedParents, ResultSplits resultSplits) {
+        this.resultSplits = resultSplits;
         this.storedParents = storedParents;
         this.context = context;
         this.input = input;
@@ -192,6 +195,14 @@ public final class LoadPhase {
 
     StoredParents getStoredParents() {
         return storedParents;
+    }
+
+    ResultSplits getResultSplits() {
+        return resultSplits;
+    }
+
+    String getBaseHash() {
+        return context.getBaseHash().isEmpty() ? context.getParentHash() : context.getBaseHash();
     }
 
     ChunkMap getChunks() {

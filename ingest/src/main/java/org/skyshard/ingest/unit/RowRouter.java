@@ -83,7 +83,7 @@ final class RowRouter {
                     nullCounts[column] += values.isNull(row) ? 1 : 0;
                 }
             }
-            if (unit.getSplitsCount() > 0) {
+            if (unit.getSplitsCount() > 0 && !unit.getSplits(0).hasResultRows()) {
                 digests.addRows(table, rows);
             }
             consumer.acceptRows(firstSource, rows);

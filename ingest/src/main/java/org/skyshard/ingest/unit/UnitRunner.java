@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileStore;
@@ -101,9 +102,9 @@ public final class UnitRunner {
                 }
                 output.finish(result);
             } catch (CorruptFileException e) {
-                phase.getStoredParents()
-                        .releases()
-                        .reportDamagedFile(phase.getContext().getParentHash(), e.getFileName());
+                Stream.of(phase.getContext().getParentHash(), phase.getBaseHash())
+                        .distinct()
+                        .forEach(hash -> phase.getStoredParents().releases().reportDamagedFile(hash, e.getFileName()));
                 throw e;
             } finally {
                 computePermits.release();

@@ -14,7 +14,7 @@ statement
     : (EXPLAIN ANALYZE?)? query                                                              # queryStatement
     | CREATE (OR REPLACE)? definition                                                        # createStatement
     | DROP kind=(TABLE | FUNCTION | MODEL) (IF EXISTS)? name                                 # dropStatement
-    | INSERT INTO name query                                                                 # insertStatement
+    | INSERT INTO name columnNames? query                                                    # insertStatement
     | GRANT SELECT ON name TO grantee (',' grantee)*                                         # grantStatement
     | REVOKE SELECT ON name FROM grantee (',' grantee)*                                      # revokeStatement
     ;

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AttachedTable;
+import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.common.schema.SchemaNames;
 
@@ -32,11 +33,28 @@ public interface PlanningContext {
     /**
      * Pins and returns a table, function or model of the user, as a table with a qualified name. Throws INVALID_QUERY if there is none.
      *
-     * @param schemaName {@link SchemaNames#MYDB} or {@link SchemaNames#MYJOBS}
+     * @param schemaName a result of {@link SchemaNames#findPersonalSchema}, or {@link SchemaNames#MYJOBS}
      */
     default AttachedTable pinUserObject(ObjectType type, String schemaName, String name) {
         throw new SkyshardException(
                 ErrorCode.INVALID_QUERY, "unknown " + type.getNoun() + " " + schemaName + "." + name);
+    }
+
+    /** Pins a personal table. Returns the catalog that has only this table if it is partitioned; for null, call {@link #pinUserObject}. */
+    default @Nullable ReleaseSchema pinUserCatalog(String schemaName, String name) {
+        return null;
+    }
+
+    /** As {@link #pinRelease} for the parent of a result of {@link #pinUserCatalog}, whose tables the user need not be allowed to read. */
+    default ReleaseSchema pinParentRelease(ReleaseSchema catalog) {
+        return pinRelease(catalog.parentRelease());
+    }
+
+    /** Returns the columns that an INSERT into a table of {@code mydb} supplies. Throws INVALID_QUERY if there is no such table. */
+    default List<ColumnSchema> listInsertColumns(String tableName) {
+        return pinUserObject(ObjectType.TABLE, SchemaNames.MYDB, tableName)
+                .schema()
+                .columns();
     }
 
     /**

@@ -58,7 +58,6 @@ final class TableResolver {
 
     private final Map<SourcePosition, List<Scalar>> storedPositions = new HashMap<>();
     private static final Set<String> ATTACHED_SCHEMAS = Set.of(SchemaNames.TAP_SCHEMA, SchemaNames.TAP_UPLOAD);
-    private static final Set<String> USER_SCHEMAS = Set.of(SchemaNames.MYDB, SchemaNames.MYJOBS);
 
     /** A linked list of the WITH queries that are in scope. */
     private record CommonTableName(String name, @Nullable CommonTableName previous) {
@@ -97,20 +96,37 @@ final class TableResolver {
             return bindAttachedTable(name, schemaName.toUpperCase(Locale.ROOT));
         }
         List<String> releaseNames = context.getReleaseNames();
-        // A release that was loaded before the names of the user schemas were reserved takes precedence.
-        if (USER_SCHEMAS.contains(schemaName.toLowerCase(Locale.ROOT))
-                && releaseNames.stream().noneMatch(schemaName::equalsIgnoreCase)) {
-            String userSchema = schemaName.toLowerCase(Locale.ROOT);
-            AttachedTable table = context.pinUserObject(ObjectType.TABLE, userSchema, name.names.getLast());
-            return createScan(name, table.schema(), List.of(userSchema, name.names.getLast()), table.batches());
-        }
         List<String> names = Relations.concatenate(releaseNames, context.getCatalogNames());
+        String userSchema = schemaName.equalsIgnoreCase(SchemaNames.MYJOBS)
+                ? SchemaNames.MYJOBS
+                : SchemaNames.findPersonalSchema(schemaName);
+        // A release or catalog with the name of a user schema takes precedence.
+        if (userSchema != null && names.stream().noneMatch(schemaName::equalsIgnoreCase)) {
+            return bindUserTable(name, userSchema);
+        }
         int index = findName(name, "release", schemaName, names);
         return bindStoredTable(
                 name,
                 index < releaseNames.size()
                         ? pinRelease(name, names.get(index))
                         : context.pinCatalog(names.get(index)));
+    }
+
+    private BoundQuery bindUserTable(SqlIdentifier name, String schemaName) {
+        List<String> qualifier = List.of(schemaName, name.names.getLast());
+        ReleaseSchema catalog = context.pinUserCatalog(schemaName, name.names.getLast());
+        if (catalog == null) {
+            AttachedTable table = context.pinUserObject(ObjectType.TABLE, schemaName, name.names.getLast());
+            return createScan(name, table.schema(), qualifier, table.batches());
+        }
+        TableSchema table = catalog.tables().getFirst();
+        if (catalog.isValueAdded(table)
+                && release == null
+                && findUnqualifiedTables(statement).isEmpty()) {
+            release = context.pinParentRelease(catalog);
+        }
+        chunkMaps.addTable(table, catalog.isValueAdded(table) ? pinRelease(name, catalog.parentRelease()) : catalog);
+        return createScan(name, table, qualifier, List.of());
     }
 
     private BoundQuery bindAttachedTable(SqlIdentifier name, String schemaName) {
@@ -226,7 +242,9 @@ final class TableResolver {
     private BoundQuery createScan(SqlIdentifier name, TableSchema table, List<String> qualifier, List<Batch> batches) {
         // A plan identifies a table by its name, and that of a release's table may contain a dot.
         String firstSchemaName = schemaNamesByTable.computeIfAbsent(table.name(), _ -> qualifier.getFirst());
-        if (!firstSchemaName.equals(qualifier.getFirst())) {
+        if (!firstSchemaName.equals(qualifier.getFirst())
+                && (SchemaNames.findPersonalSchema(firstSchemaName) == null
+                        || SchemaNames.findPersonalSchema(qualifier.getFirst()) == null)) {
             throw SqlErrors.create(
                     name,
                     "the table name " + table.name() + " is ambiguous between " + firstSchemaName + " and "

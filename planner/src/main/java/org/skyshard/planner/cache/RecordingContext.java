@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.AttachedTable;
+import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.planner.api.ObjectType;
 import org.skyshard.planner.api.PlanningContext;
@@ -71,6 +72,24 @@ final class RecordingContext implements PlanningContext {
     public AttachedTable pinUserObject(ObjectType type, String schemaName, String name) {
         reusable = false;
         return context.pinUserObject(type, schemaName, name);
+    }
+
+    @Override
+    public @Nullable ReleaseSchema pinUserCatalog(String schemaName, String name) {
+        reusable = false;
+        return context.pinUserCatalog(schemaName, name);
+    }
+
+    @Override
+    public ReleaseSchema pinParentRelease(ReleaseSchema catalog) {
+        reusable = false;
+        return context.pinParentRelease(catalog);
+    }
+
+    @Override
+    public List<ColumnSchema> listInsertColumns(String tableName) {
+        reusable = false;
+        return context.listInsertColumns(tableName);
     }
 
     @Override

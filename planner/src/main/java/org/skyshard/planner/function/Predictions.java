@@ -45,18 +45,18 @@ public final class Predictions {
     }
 
     public Scalar bindCall(Function function, @Nullable SqlNode modelName, List<Scalar> features) {
-        if (!(modelName instanceof SqlIdentifier name
-                && name.names.size() == 2
-                && name.names.getFirst().equalsIgnoreCase(SchemaNames.MYDB))) {
+        List<String> names = modelName instanceof SqlIdentifier name ? name.names : List.of();
+        String schemaName = names.size() == 2 ? SchemaNames.findPersonalSchema(names.getFirst()) : null;
+        if (schemaName == null) {
             throw new InvalidCallException("expected " + function + "(mydb.MODEL, feature, ...)");
         }
-        TableSchema stored = context.pinUserObject(ObjectType.MODEL, SchemaNames.MYDB, name.names.getLast())
+        TableSchema stored = context.pinUserObject(ObjectType.MODEL, schemaName, names.getLast())
                 .schema();
         ModelSignature model =
                 ModelSignature.parseText(stored.columns().getFirst().description());
         if (features.size() != model.inputCount()) {
             throw new InvalidCallException(
-                    "the model " + name + " takes " + model.inputCount() + " feature(s), not " + features.size());
+                    "the model " + modelName + " takes " + model.inputCount() + " feature(s), not " + features.size());
         }
         modelsByHash.putIfAbsent(
                 model.hash(),

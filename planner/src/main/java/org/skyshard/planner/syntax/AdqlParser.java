@@ -154,10 +154,13 @@ public final class AdqlParser {
                 return SqlErrors.createUnexpected(token);
             }
         }
-        int statementType = text.getToken(1).getType();
-        return statementType == SqlLexer.CREATE || statementType == SqlLexer.DROP
-                ? StatementBuilder.createUsageError(
-                        token, text.getToken(text.getToken(2).getType() == SqlLexer.OR ? 4 : 2))
-                : SqlErrors.createUnexpected(token);
+        return switch (text.getToken(1).getType()) {
+            case SqlLexer.CREATE, SqlLexer.DROP ->
+                StatementBuilder.createUsageError(
+                        token, text.getToken(text.getToken(2).getType() == SqlLexer.OR ? 4 : 2));
+            case SqlLexer.INSERT, SqlLexer.GRANT, SqlLexer.REVOKE ->
+                StatementBuilder.createUsageError(token, text.getToken(1));
+            default -> SqlErrors.createUnexpected(token);
+        };
     }
 }

@@ -27,6 +27,9 @@ import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.SchemaNames;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.Vectors;
@@ -40,10 +43,34 @@ import org.skyshard.planner.grammar.SqlParser.StatementContext;
  * Grouping, units, pruning and derivatives therefore see through a function. It modifies the tree, which must not be a cached one.
  */
 public final class FunctionExpander {
+    private record ObjectName(String schema, String name) {
+        static @Nullable ObjectName findName(List<String> names) {
+            String schema = names.size() == 2 ? SchemaNames.findPersonalSchema(names.getFirst()) : null;
+            return schema == null ? null : new ObjectName(schema, names.getLast());
+        }
+
+        /** In the body of a shared function, {@code mydb} is the schema of its owner. */
+        ObjectName resolveIn(@Nullable ObjectName sharedFunction) {
+            return sharedFunction != null && schema.equals(SchemaNames.MYDB)
+                    ? new ObjectName(sharedFunction.schema, name)
+                    : this;
+        }
+
+        /** Returns the name without {@code mydb}, in lower case. */
+        String getKey() {
+            return (schema.equals(SchemaNames.MYDB) ? "" : schema + ".") + name.toLowerCase(Locale.ROOT);
+        }
+
+        @Override
+        public String toString() {
+            return schema + "." + name;
+        }
+    }
+
     private final QueryText text;
     private final PlanningContext context;
 
-    /** The lower-case names of the functions whose bodies are being expanded. */
+    /** The keys of the functions whose bodies are being expanded. */
     private final Set<String> activeNames = new LinkedHashSet<>();
 
     private int addedTokenCount;
@@ -54,12 +81,17 @@ public final class FunctionExpander {
     }
 
     public SqlNode expandCalls(SqlNode root) {
+        return expandCalls(root, null);
+    }
+
+    /** {@code sharedFunction} is the other user's function whose body {@code root} is, if any. */
+    private SqlNode expandCalls(SqlNode root, @Nullable ObjectName sharedFunction) {
         return replaceNodes(root, node -> {
             if (node instanceof SqlSelect select) {
                 select.getSelectList().replaceAll(FunctionExpander::addDefaultAlias);
             }
-            String name = findFunctionName(node);
-            return name == null ? null : expandCall((SqlCall) node, name);
+            ObjectName name = findFunctionName(node);
+            return name == null ? null : expandCall((SqlCall) node, name.resolveIn(sharedFunction), sharedFunction);
         });
     }
 
@@ -73,40 +105,42 @@ public final class FunctionExpander {
                     null,
                     type.getParserPosition()));
         }
-        items.add(instantiateBody(function, List.copyOf(items)));
+        items.add(
+                instantiateBody(new ObjectName(SchemaNames.MYDB, function.name()), function, List.copyOf(items), null));
         return new ParsedStatement(Nodes.createSelect(items, null, position), PlannedQuery.Mode.EXECUTE, null, null);
     }
 
-    private static @Nullable String findFunctionName(SqlNode node) {
+    private static @Nullable ObjectName findFunctionName(SqlNode node) {
         List<String> names =
                 node instanceof SqlCall call && call.getOperator() instanceof SqlUnresolvedFunction function
                         ? function.getNameAsId().names
                         : List.of();
-        return names.size() == 2 && names.getFirst().equalsIgnoreCase(SchemaNames.MYDB) ? names.getLast() : null;
+        return ObjectName.findName(names);
     }
 
     private static SqlNode addDefaultAlias(SqlNode item) {
-        String name = findFunctionName(item);
+        ObjectName name = findFunctionName(item);
         SqlParserPos position = item.getParserPosition();
         return name == null
                 ? item
                 : new SqlBasicCall(
                         SqlStdOperatorTable.AS,
-                        List.of(item, new SqlIdentifier(name.toLowerCase(Locale.ROOT) + "_value", position)),
+                        List.of(item, new SqlIdentifier(name.name().toLowerCase(Locale.ROOT) + "_value", position)),
                         position);
     }
 
-    private SqlNode expandCall(SqlCall call, String name) {
-        String qualifiedName = SchemaNames.MYDB + "." + name;
-        if (activeNames.contains(name.toLowerCase(Locale.ROOT))) {
+    private SqlNode expandCall(SqlCall call, ObjectName name, @Nullable ObjectName sharedCaller) {
+        String qualifiedName = name.toString();
+        if (activeNames.contains(name.getKey())) {
             throw SqlErrors.create(
-                    call, "a function cannot call itself: " + String.join(" calls ", activeNames) + " calls " + name);
+                    call,
+                    "a function cannot call itself: " + String.join(" calls ", activeNames) + " calls "
+                            + name.getKey());
         } else if (call.getFunctionQuantifier() != null) {
             throw SqlErrors.create(call, qualifiedName + " does not take DISTINCT or ALL");
         }
-        Batch row = context.pinUserObject(ObjectType.FUNCTION, SchemaNames.MYDB, name)
-                .batches()
-                .getFirst();
+        AttachedTable stored = pinObject(ObjectType.FUNCTION, name, sharedCaller);
+        Batch row = stored.batches().getFirst();
         QueryText definition = new QueryText(String.valueOf(Vectors.getValue(row.getColumn(0), DataType.VARCHAR, 0)));
         addedTokenCount += definition.getTokens().size();
         QueryLimits.FUNCTION_TOKENS.check(addedTokenCount);
@@ -121,19 +155,67 @@ public final class FunctionExpander {
                             + String.join(", ", function.parameterTypes().keySet()) + "), but the call has "
                             + call.operandCount() + " argument(s)");
         }
+        // The context gives the user's own function its name in mydb.
+        boolean isShared = !stored.schema().name().startsWith(SchemaNames.MYDB + ".");
         return instantiateBody(
-                function, call.getOperandList().stream().map(this::expandCalls).toList());
+                name,
+                function,
+                call.getOperandList().stream()
+                        .map(argument -> expandCalls(argument, sharedCaller))
+                        .toList(),
+                isShared ? name : null);
     }
 
-    private SqlNode instantiateBody(UserFunction function, List<SqlNode> arguments) {
+    /** The caller needs a grant on each object that a shared function uses, and learns nothing about one without it. */
+    private AttachedTable pinObject(ObjectType type, ObjectName name, @Nullable ObjectName sharedCaller) {
+        try {
+            return context.pinUserObject(type, name.schema(), name.name());
+        } catch (SkyshardException e) {
+            throw sharedCaller == null || e.getCode() != ErrorCode.INVALID_QUERY
+                    ? e
+                    : new SkyshardException(
+                            ErrorCode.INVALID_QUERY,
+                            "the function " + sharedCaller + " uses a " + type.getNoun()
+                                    + " that does not exist or is not shared with you");
+        }
+    }
+
+    private static boolean isPrediction(SqlCall call) {
+        return call.operandCount() > 0
+                && call.getOperator().getName().toUpperCase(Locale.ROOT).startsWith("PREDICT")
+                && findFunctionName(call) == null;
+    }
+
+    private void resolveModels(SqlNode body, ObjectName sharedFunction) {
+        var _ = replaceNodes(body, node -> {
+            if (node instanceof SqlCall call && isPrediction(call) && call.operand(0) instanceof SqlIdentifier model) {
+                ObjectName name = ObjectName.findName(model.names);
+                if (name != null) {
+                    ObjectName resolved = name.resolveIn(sharedFunction);
+                    var _ = pinObject(ObjectType.MODEL, resolved, sharedFunction);
+                    call.setOperand(0, model.setName(0, resolved.schema()));
+                }
+            }
+            return null;
+        });
+    }
+
+    private SqlNode instantiateBody(
+            ObjectName functionName,
+            UserFunction function,
+            List<SqlNode> arguments,
+            @Nullable ObjectName sharedFunction) {
+        if (sharedFunction != null) {
+            resolveModels(function.body(), sharedFunction);
+        }
         Map<String, SqlNode> valuesByName = new HashMap<>();
         function.parameterTypes()
                 .forEach((name, type) -> valuesByName.put(name, createCast(arguments.get(valuesByName.size()), type)));
         SqlNode body = replaceParameters(function.body(), valuesByName);
-        activeNames.add(function.name().toLowerCase(Locale.ROOT));
+        activeNames.add(functionName.getKey());
         QueryLimits.NESTING.check(activeNames.size());
-        body = expandCalls(body);
-        activeNames.remove(function.name().toLowerCase(Locale.ROOT));
+        body = expandCalls(body, sharedFunction);
+        activeNames.remove(functionName.getKey());
         // In ORDER BY and GROUP BY, a bare number would be a position.
         return body instanceof SqlLiteral
                 ? new SqlBasicCall(
@@ -176,8 +258,7 @@ public final class FunctionExpander {
             case SqlCall call
             when call.isA(SqlKind.QUERY) -> throw SqlErrors.create(call, "a function cannot contain a subquery");
             case SqlCall call
-            when call.operandCount() > 0
-                    && call.getOperator().getName().toUpperCase(Locale.ROOT).startsWith("PREDICT") -> {
+            when isPrediction(call) -> {
                 modelNames.add(call.operand(0));
                 yield null;
             }

@@ -134,16 +134,20 @@ public final class QueryText {
         return SqlErrors.createAt(sql, getToken(tokenNumber), message.toString());
     }
 
-    /** Returns true if the statement has {@code mydb.NAME(}. */
+    /** Returns true if the statement has {@code mydb.NAME(} or {@code user_OWNER.NAME(}. */
     public boolean namesUserFunction() {
         for (int index = 3; index < tokens.size(); index++) {
             if (tokens.get(index).getType() == SqlLexer.LEFT_PARENTHESIS
                     && tokens.get(index - 2).getType() == SqlLexer.PERIOD
-                    && isName(tokens.get(index - 3), SchemaNames.MYDB)) {
+                    && isPersonalSchema(tokens.get(index - 3))) {
                 return true;
             }
         }
         return false;
+    }
+
+    private static boolean isPersonalSchema(Token token) {
+        return SchemaNames.findPersonalSchema(CharMatcher.is('"').trimFrom(token.getText())) != null;
     }
 
     /** Takes over and renumbers the tokens of a function's {@code definition}. An error in them is reported at {@code call}. */

@@ -1,9 +1,11 @@
 package org.skyshard.planner.syntax;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
@@ -13,17 +15,23 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.skyshard.common.schema.SchemaNames;
+import org.skyshard.planner.api.Grantees;
 import org.skyshard.planner.api.ObjectType;
 import org.skyshard.planner.api.PlannedQuery;
 import org.skyshard.planner.api.TableChange;
+import org.skyshard.planner.api.TableLayout;
 import org.skyshard.planner.grammar.SqlLexer;
 import org.skyshard.planner.grammar.SqlParser.CreateStatementContext;
 import org.skyshard.planner.grammar.SqlParser.DefinitionContext;
 import org.skyshard.planner.grammar.SqlParser.DropStatementContext;
 import org.skyshard.planner.grammar.SqlParser.FunctionDefinitionContext;
+import org.skyshard.planner.grammar.SqlParser.GrantStatementContext;
+import org.skyshard.planner.grammar.SqlParser.GranteeContext;
+import org.skyshard.planner.grammar.SqlParser.InsertStatementContext;
 import org.skyshard.planner.grammar.SqlParser.ModelDefinitionContext;
 import org.skyshard.planner.grammar.SqlParser.NameContext;
 import org.skyshard.planner.grammar.SqlParser.ParameterContext;
+import org.skyshard.planner.grammar.SqlParser.PropertyContext;
 import org.skyshard.planner.grammar.SqlParser.QueryStatementContext;
 import org.skyshard.planner.grammar.SqlParser.StatementContext;
 import org.skyshard.planner.grammar.SqlParser.TableDefinitionContext;
@@ -31,6 +39,10 @@ import org.skyshard.planner.grammar.SqlParser.TableDefinitionContext;
 /** Builds a statement: its query, and its change of the user's schema. */
 final class StatementBuilder {
     private static final Pattern VALID_NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_]{0,63}");
+
+    private static final List<String> LAYOUT_KEYS =
+            List.of("parent", "parent_id_column", "id_column", "ra_column", "dec_column");
+    private static final int MAXIMUM_GRANTEE_LENGTH = 256;
 
     private StatementBuilder() {}
 
@@ -46,9 +58,19 @@ final class StatementBuilder {
                         null);
             case CreateStatementContext create -> buildCreate(create, sql);
             case DropStatementContext drop -> buildDrop(drop);
-            default ->
-                throw SqlErrors.create(
-                        context.start, context.start.getText().toUpperCase(Locale.ROOT) + " is not supported");
+            case InsertStatementContext insert ->
+                new ParsedStatement(
+                        QueryBuilder.buildQuery(insert.query()),
+                        PlannedQuery.Mode.EXECUTE,
+                        new TableChange(TableChange.Kind.INSERT, getOwnName(insert.start, insert.name(), "table")),
+                        null,
+                        insert.columnNames() == null
+                                ? List.of()
+                                : insert.columnNames().identifier().stream()
+                                        .map(name -> Nodes.createIdentifier(name.start))
+                                        .toList());
+            case GrantStatementContext grant -> buildGrant(TableChange.Kind.GRANT, grant);
+            default -> buildGrant(TableChange.Kind.REVOKE, context);
         };
     }
 
@@ -63,10 +85,11 @@ final class StatementBuilder {
             return new ParsedStatement(
                     selectText(context, sql, "definition"), PlannedQuery.Mode.EXECUTE, change, buildFunction(function));
         } else if (definition instanceof TableDefinitionContext table) {
-            if (table.WITH() != null) {
-                throw createUsageError(table.WITH().getSymbol(), definition.start);
-            }
-            return new ParsedStatement(QueryBuilder.buildQuery(table.query()), PlannedQuery.Mode.EXECUTE, change, null);
+            return new ParsedStatement(
+                    QueryBuilder.buildQuery(table.query()),
+                    PlannedQuery.Mode.EXECUTE,
+                    table.WITH() == null ? change : change.withLayout(buildLayout(table)),
+                    null);
         }
         NameContext upload = ((ModelDefinitionContext) definition).upload;
         SqlIdentifier file = Nodes.createIdentifier(upload);
@@ -95,11 +118,72 @@ final class StatementBuilder {
                 context.IF() != null ? TableChange.Kind.DROP_IF_EXISTS : TableChange.Kind.DROP,
                 context.kind,
                 context.name());
+        return selectName(context, change);
+    }
+
+    private static ParsedStatement buildGrant(TableChange.Kind kind, StatementContext context) {
+        List<String> grantees = context.getRuleContexts(GranteeContext.class).stream()
+                .map(StatementBuilder::buildGrantee)
+                .distinct()
+                .toList();
+        String name = getOwnName(context.start, context.getRuleContext(NameContext.class, 0), "table");
+        return selectName(context, new TableChange(kind, ObjectType.TABLE, name, null, grantees));
+    }
+
+    private static String buildGrantee(GranteeContext context) {
+        if (context.PUBLIC() != null) {
+            return Grantees.PUBLIC;
+        }
+        String name = Nodes.unquoteText(context.stop);
+        if (name.isEmpty() || name.length() > MAXIMUM_GRANTEE_LENGTH) {
+            throw SqlErrors.create(
+                    context.stop, "the name of a user or group has 1 to " + MAXIMUM_GRANTEE_LENGTH + " characters");
+        }
+        return context.GROUP() == null ? Grantees.formatUser(name) : Grantees.formatGroup(name);
+    }
+
+    private static TableLayout buildLayout(TableDefinitionContext context) {
+        Map<String, List<String>> values = new HashMap<>();
+        for (PropertyContext property : context.property()) {
+            String key = Nodes.unquoteText(property.start).toLowerCase(Locale.ROOT);
+            List<String> names = Nodes.createIdentifier(property.name()).names;
+            if (!LAYOUT_KEYS.contains(key)) {
+                throw SqlErrors.create(
+                        property.start, "unknown property " + key + "; available: " + String.join(", ", LAYOUT_KEYS));
+            } else if (values.put(key, names) != null) {
+                throw SqlErrors.create(property.start, "the property " + key + " is given twice");
+            } else if (names.size() > (key.equals("parent") ? 2 : 1) || names.contains("")) {
+                throw SqlErrors.create(
+                        property.name().start,
+                        key + " must be "
+                                + (key.equals("parent")
+                                        ? "TABLE or RELEASE.TABLE"
+                                        : "the name of a column of the result"));
+            }
+        }
+        boolean hasParent = values.containsKey("parent");
+        if (hasParent != values.containsKey("parent_id_column")
+                || hasParent == values.containsKey("id_column")
+                || values.containsKey("ra_column") != values.containsKey("dec_column")) {
+            throw SqlErrors.create(
+                    context.WITH().getSymbol(),
+                    "WITH needs either parent and parent_id_column, or id_column; and both or neither of ra_column and dec_column");
+        }
+        UnaryOperator<String> getName =
+                key -> values.getOrDefault(key, List.of("")).getLast();
+        List<String> parent = values.getOrDefault("parent", List.of());
+        return new TableLayout(
+                parent.size() == 2 ? parent.getFirst() : "",
+                getName.apply("parent"),
+                "",
+                getName.apply(hasParent ? "parent_id_column" : "id_column"),
+                getName.apply("ra_column"),
+                getName.apply("dec_column"));
+    }
+
+    private static ParsedStatement selectName(StatementContext context, TableChange change) {
         return new ParsedStatement(
-                selectText(
-                        context,
-                        SchemaNames.MYDB + "." + change.tableName(),
-                        change.objectType().getNoun() + "_name"),
+                selectText(context, SchemaNames.MYDB + "." + change.tableName(), change.getNameColumn()),
                 PlannedQuery.Mode.EXECUTE,
                 change,
                 null);
@@ -117,18 +201,22 @@ final class StatementBuilder {
 
     private static TableChange createChange(TableChange.Kind kind, Token keyword, NameContext name) {
         ObjectType type = ObjectType.valueOf(keyword.getText().toUpperCase(Locale.ROOT));
+        return new TableChange(kind, type, getOwnName(keyword, name, type.getNoun()));
+    }
+
+    /** Returns NAME for {@code mydb.NAME}. */
+    private static String getOwnName(Token keyword, NameContext name, String noun) {
         List<String> names = Nodes.createIdentifier(name).names;
         if (names.size() != 2 || !names.getFirst().equalsIgnoreCase(SchemaNames.MYDB)) {
             throw createUsageError(name.start, keyword);
         } else if (!VALID_NAME.matcher(names.getLast()).matches()) {
             throw SqlErrors.create(
-                    name.stop,
-                    "a " + type.getNoun() + " name is a letter and at most 63 further letters, digits or underscores");
+                    name.stop, "a " + noun + " name is a letter and at most 63 further letters, digits or underscores");
         }
-        return new TableChange(kind, type, names.getLast());
+        return names.getLast();
     }
 
-    /** @param keyword is TABLE, FUNCTION or MODEL in a valid statement */
+    /** @param keyword is TABLE, FUNCTION, MODEL, INSERT, GRANT or REVOKE in a valid statement */
     static SqlErrors.TokenException createUsageError(Token token, Token keyword) {
         return SqlErrors.create(
                 token,
@@ -138,6 +226,9 @@ final class StatementBuilder {
                                 "CREATE [OR REPLACE] FUNCTION mydb.NAME(a DOUBLE, ...) AS expression or DROP FUNCTION [IF EXISTS] mydb.NAME";
                             case SqlLexer.MODEL ->
                                 "CREATE [OR REPLACE] MODEL mydb.NAME FROM TAP_UPLOAD.FILE or DROP MODEL [IF EXISTS] mydb.NAME";
+                            case SqlLexer.INSERT -> "INSERT INTO mydb.NAME [(column, ...)] SELECT ...";
+                            case SqlLexer.GRANT -> "GRANT SELECT ON mydb.NAME TO user, GROUP group, PUBLIC";
+                            case SqlLexer.REVOKE -> "REVOKE SELECT ON mydb.NAME FROM user, GROUP group, PUBLIC";
                             default -> "CREATE TABLE mydb.NAME AS SELECT ... or DROP TABLE [IF EXISTS] mydb.NAME";
                         });
     }

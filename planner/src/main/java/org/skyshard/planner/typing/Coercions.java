@@ -177,6 +177,21 @@ public final class Coercions {
         return result;
     }
 
+    /** Converts a value that INSERT stores in a column of {@code type}. As in CAST, a number is rounded, and fails if it is out of range. */
+    public static Scalar convertForStorage(Scalar value, ValueType type) {
+        boolean hasArrays = Types.isArray(value.type()) && Types.isArray(type);
+        ValueType source = hasArrays ? Types.getElementType(value.type()) : value.type();
+        ValueType target = hasArrays ? Types.getElementType(type) : type;
+        if (source != target
+                && source != Types.NULL
+                && !(Types.isNumeric(source) && Types.isNumeric(target))
+                && !(source == ValueType.VARCHAR && target == ValueType.TIMESTAMP)) {
+            throw new InvalidCallException(
+                    "cannot store " + Types.getName(value.type()) + " as " + Types.getName(type) + " without a CAST");
+        }
+        return Scalars.cast(value, type);
+    }
+
     static Scalar castExplicitly(Scalar value, ValueType type) {
         if (isUntypedArray(value) && Types.isArray(type)) {
             return convertImplicitly(value, type);

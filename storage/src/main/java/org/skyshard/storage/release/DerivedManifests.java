@@ -24,8 +24,8 @@ public final class DerivedManifests {
     /** Returns the base's tables, in their order, with the names that they have in the derived release or catalog {@code name}. */
     public static List<TableEntry> renameTables(ReleaseManifest base, String name) {
         ReleaseSchema schema = base.getSchema();
-        UnaryOperator<String> renamer =
-                table -> schema.external() && !table.isEmpty() ? name + "." + schema.getSimpleName(table) : table;
+        UnaryOperator<String> renamer = table ->
+                schema.external() && schema.containsTable(table) ? name + "." + schema.getSimpleName(table) : table;
         return base.getEntry().getTablesList().stream()
                 .map(table -> table.toBuilder()
                         .setName(renamer.apply(table.getName()))

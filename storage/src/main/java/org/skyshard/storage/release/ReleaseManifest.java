@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -204,12 +205,24 @@ public final class ReleaseManifest {
                 TableSchema table = catalog.schema.tables().get(part.getTable());
                 if (catalog.schema.isValueAdded(table)) {
                     chunk = chunk.toBuilder()
-                            .addTables(part.toBuilder().setTable(getTableIndex(table.name())))
+                            .addTables(catalog.addDirectories(part).setTable(getTableIndex(table.name())))
                             .build();
                 }
             }
         }
         return chunk;
+    }
+
+    /** Makes the files of {@code part} valid in a manifest of another lineage. */
+    private ChunkTableEntry.Builder addDirectories(ChunkTableEntry part) {
+        UnaryOperator<FileEntry> mapper = file -> file.getDirectory().isEmpty()
+                ? file.toBuilder().setDirectory(getLineage()).build()
+                : file;
+        ChunkTableEntry.Builder builder = part.toBuilder();
+        if (part.hasRows()) {
+            builder.setRows(FileParts.mapFiles(part.getRows(), mapper));
+        }
+        return part.hasOverlap() ? builder.setOverlap(FileParts.mapFiles(part.getOverlap(), mapper)) : builder;
     }
 
     /** Returns the first order-29 HEALPix index of each chunk. */
@@ -310,13 +323,7 @@ public final class ReleaseManifest {
     }
 
     public StoredFile toStoredFile(FileEntry file) {
-        for (ReleaseManifest catalog : catalogs) {
-            // A file's name starts with that of its table.
-            if (catalog.schema.containsTable(
-                    file.getName().substring(0, file.getName().indexOf('/')))) {
-                return catalog.toStoredFile(file);
-            }
-        }
+
         return ReleaseFiles.toStoredFile(getLineage(), file);
     }
 

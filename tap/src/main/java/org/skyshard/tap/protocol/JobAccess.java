@@ -80,6 +80,7 @@ public record JobAccess(JobService jobService) {
     }
 
     public List<TableSchema> listPersonalTables(HttpCall call) {
-        return jobService.listPersonalTables(call.getUser().name(), call.getUserRole());
+        return jobService.listPersonalTables(
+                call.getUser().name(), call.getUserRole(), call.getUser().groups());
     }
 }

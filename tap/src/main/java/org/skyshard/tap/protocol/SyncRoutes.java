@@ -110,7 +110,8 @@ public final class SyncRoutes implements Routes {
         if (changesTable && !call.getMethod().equals("POST")) {
             throw new SkyshardException(
                     ErrorCode.INVALID_INPUT,
-                    "CREATE TABLE and DROP TABLE need the method POST, but the request has " + call.getMethod());
+                    "CREATE, DROP, INSERT, GRANT and REVOKE need the method POST, but the request has "
+                            + call.getMethod());
         }
         QueryRequest request = new QueryRequest(
                 call.getUser().name(),

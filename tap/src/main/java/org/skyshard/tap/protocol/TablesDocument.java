@@ -3,7 +3,6 @@ package org.skyshard.tap.protocol;
 import static com.google.common.base.Strings.nullToEmpty;
 
 import java.util.List;
-import org.skyshard.common.schema.SchemaNames;
 import org.skyshard.coordinator.tapschema.PublishedSchema;
 import org.skyshard.coordinator.tapschema.VoTableType;
 import org.skyshard.tap.format.XmlText;
@@ -21,10 +20,7 @@ record TablesDocument(boolean tapPlusFlags) {
             xml.openElement("schema").addElement("name", schema.name()).addElement("description", schema.description());
             for (PublishedSchema.Table table : schema.tables()) {
                 // pyvo requests missing columns without the credentials that a personal table needs.
-                addTable(
-                                xml.openElement("table"),
-                                table,
-                                includeColumns || schema.name().equals(SchemaNames.MYDB))
+                addTable(xml.openElement("table"), table, includeColumns || PublishedSchema.isPersonal(schema.name()))
                         .closeElement("table");
             }
             xml.closeElement("schema");

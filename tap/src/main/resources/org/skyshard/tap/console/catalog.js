@@ -38,7 +38,7 @@ export function setCatalogListener(listener) {
 
 /** Makes the next refresh load the catalog if `query` created or dropped a table. @param {string} query @returns {void} */
 export function invalidateCatalog(query) {
-  if (/\b(CREATE|DROP)\b/i.test(query)) tableChangeCount++;
+  if (/\b(CREATE|DROP|INSERT|GRANT|REVOKE)\b/i.test(query)) tableChangeCount++;
 }
 
 /** Detects the changes of other tabs and clients. It may wait for a table's holders, so no poll awaits it. @type {(user: User) => Promise<void>} */

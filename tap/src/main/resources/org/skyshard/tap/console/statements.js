@@ -15,7 +15,7 @@ import { readResult } from "./votable.js";
 const PROGRESS_POLL_MILLIS = 1000;
 const DOUBLE_PRESS_MILLIS = 600;
 const COMMENT = /--.*|\/\*[^]*?\*\//g;
-const TABLE_CHANGE = /^\s*(CREATE|DROP)\b/i;
+const TABLE_CHANGE = /^\s*(CREATE|DROP|INSERT|GRANT|REVOKE)\b/i;
 /** Holds the status that the next page shows, if this one was left while a statement ran. */
 const INTERRUPTION_KEY = "skyshard.interruption";
 
@@ -77,7 +77,7 @@ async function toggleQuery() {
   try {
     const body = createForm({ RESPONSEFORMAT: "votable/b2", MAXREC: String(MAX_PREVIEW_ROWS), RUNID: runId });
     await checkUpload(body);
-    const tablesHash = /\bmydb\b/i.test(query) && !changesTable ? await fetchTablesHash(query, signal) : null;
+    const tablesHash = /\b(mydb\b|user_)/i.test(query) && !changesTable ? await fetchTablesHash(query, signal) : null;
     const response = await postQuery("tap/sync", body, signal);
     const duration = formatDuration(performance.now() - startMillis);
     const result = await readResult(response);

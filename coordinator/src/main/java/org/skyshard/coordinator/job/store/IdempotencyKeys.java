@@ -167,8 +167,8 @@ public final class IdempotencyKeys {
                 .setRelease(job.getRelease())
                 .setCreatedTableName(TableDirectory.getCreatedName(job))
                 .setObjectType(job.getObjectType())
-                .setRowCount(job.getRowCount())
-                .setByteCount(job.getByteCount());
+                .setRowCount(job.getRowCount() - job.getMergedRowCount())
+                .setByteCount(job.getByteCount() - job.getMergedByteCount());
         if (job.hasError()) {
             outcome.setError(job.getError());
         }

@@ -12,10 +12,13 @@ import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
@@ -224,6 +227,13 @@ public final class JobFiles {
                 .filter(Payload::hasFile)
                 .map(Payload::getFile)
                 .toList();
+    }
+
+    /** Makes the job's tombstone wait for {@code workerIds}. */
+    public static void addFormerHolders(JobRecord.Builder record, Collection<String> workerIds) {
+        Set<String> holderIds = new TreeSet<>(record.getFormerHolderIdsList());
+        holderIds.addAll(workerIds);
+        record.clearFormerHolderIds().addAllFormerHolderIds(holderIds);
     }
 
     static <T> T parseMessage(byte[] bytes, Parser<T> parser) {

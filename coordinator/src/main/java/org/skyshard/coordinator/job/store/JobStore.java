@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.skyshard.cluster.metadata.CommitConflictException;
 import org.skyshard.cluster.metadata.MetadataOperation;
@@ -27,7 +28,7 @@ import org.skyshard.coordinator.protocol.JobUsageChange;
 /**
  * Job records in the metadata store. Each change is a compare-and-set that updates, in the same commit, the two things
  * that exist exactly while a job is active: its entry in its owner's directory, and its pins. The same commit lists or
- * removes the job's personal table and its idempotency key, and adds to the {@link UsageLedger}.
+ * removes the job's idempotency key, and adds to the {@link UsageLedger}.
  */
 public final class JobStore {
     public static final int FORMAT_VERSION = 1;
@@ -74,6 +75,10 @@ public final class JobStore {
     /** The caller removes each user before it merges that user's changes. */
     Set<String> getUsersWithUsageChanges() {
         return usersWithUsageChanges;
+    }
+
+    public TableDirectory getTableDirectory() {
+        return tables;
     }
 
     public StoreGeneration getGeneration() {
@@ -297,28 +302,34 @@ public final class JobStore {
                 id, change, otherOperations, ThreadLocalRandom.current().nextLong(), true);
     }
 
-    /**
-     * Returns the operations that delete a job and its table, or none if the job holds no table.
-     *
-     * @param isReplaced whether the same commit adds another table of that name, and so updates the user's list itself
-     */
-    public List<MetadataOperation> createDropOperations(String id, long destructionMillis, boolean isReplaced) {
+    /** Returns the operations that apply {@code change} to a record that holds a table, or none if it holds none. */
+    public List<MetadataOperation> createTableOperations(String id, Consumer<JobRecord.Builder> change) {
         VersionedRecord current = findVersionedRecord(id).orElse(null);
         if (current == null || !TableDirectory.holdsTable(current.record())) {
             return List.of();
         }
-        JobRecord tombstone = current.record().toBuilder()
-                .setDeleted(true)
-                .setDestructionTime(destructionMillis)
-                .build();
+        JobRecord.Builder builder = current.record().toBuilder();
+        change.accept(builder);
+        JobRecord changed = builder.build();
         List<MetadataOperation> operations =
-                getDerivedOperations(current.record(), tombstone, current.version() + 1, false);
-        if (!isReplaced) {
-            operations.add(tables.createUpdate(tombstone));
-        }
+                getDerivedOperations(current.record(), changed, current.version() + 1, false);
         operations.add(
-                new MetadataOperation.Update(JobIds.getRecordPath(id), tombstone.toByteArray(), current.version()));
+                new MetadataOperation.Update(JobIds.getRecordPath(id), changed.toByteArray(), current.version()));
         return operations;
+    }
+
+    /**
+     * Returns the operations that fail once the record changes, or nothing if it does not satisfy {@code condition}. A record that is
+     * gone needs no operation, since no ID is used twice.
+     */
+    public Optional<List<MetadataOperation>> createChecks(String id, Predicate<JobRecord> condition) {
+        VersionedRecord current = findVersionedRecord(id).orElse(null);
+        if (current == null) {
+            return Optional.of(List.of());
+        }
+        return condition.test(current.record())
+                ? Optional.of(List.of(new MetadataOperation.Check(JobIds.getRecordPath(id), current.version())))
+                : Optional.empty();
     }
 
     private JobRecord updateRecord(
@@ -343,9 +354,7 @@ public final class JobStore {
             JobRecord updated = builder.setWriteId(writeId).build();
             List<MetadataOperation> operations =
                     getDerivedOperations(current.record(), updated, current.version() + 1, attempt > 0);
-            if (TableDirectory.holdsTable(current.record()) != TableDirectory.holdsTable(updated)) {
-                operations.add(tables.createUpdate(updated));
-            }
+
             operations.addAll(otherOperations.get());
             operations.add(
                     new MetadataOperation.Update(JobIds.getRecordPath(id), updated.toByteArray(), current.version()));

@@ -52,7 +52,9 @@ public record JobViews(JobFiles files) {
     /** A job that failed or was aborted has deleted its output, and tables have their own quota. */
     public static long getStoredBytes(JobRecord record) {
         return JobStore.isActive(record)
-                        || (record.getPhase() == JobRecord.Phase.COMPLETED && !TableDirectory.holdsTable(record))
+                        || (record.getPhase() == JobRecord.Phase.COMPLETED
+                                && !TableDirectory.holdsTable(record)
+                                && record.getCatalogName().isEmpty())
                 ? record.getByteCount()
                 : 0;
     }

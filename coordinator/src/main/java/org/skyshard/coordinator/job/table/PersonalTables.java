@@ -1,14 +1,21 @@
 package org.skyshard.coordinator.job.table;
 
 import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.release.PinnedRelease;
+import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.SchemaNames;
@@ -25,14 +32,15 @@ import org.skyshard.coordinator.job.store.TableDirectory;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.PersonalTableList;
 import org.skyshard.coordinator.query.UserTables;
+import org.skyshard.coordinator.release.PersonalCatalogs;
 import org.skyshard.exchange.memory.CoordinatorMemory;
 import org.skyshard.planner.api.ObjectType;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Resolves the tables of {@code mydb} and {@code myjobs}. A personal table is the result of the job that created it, so the
- * job system replicates, repairs and deletes it. Thread-safe.
+ * Resolves the names of {@code mydb}, {@code user_OWNER} and {@code myjobs}. A personal table is the results of the jobs that created and extended it, or a
+ * catalog that they have loaded. The job system or the release system therefore replicates, repairs and deletes it. Thread-safe.
  */
 public final class PersonalTables implements UserTables {
     private static final Logger LOG = LoggerFactory.getLogger(PersonalTables.class);
@@ -42,6 +50,9 @@ public final class PersonalTables implements UserTables {
     private final TableDirectory directory;
     private final ResultPins pins;
     private final ResultTables results;
+    private final ReleaseCatalog catalog;
+    private final PersonalCatalogs catalogs;
+    private final TableListings listings;
     private final Function<QueryRequest, QueryResult> jobRunner;
 
     /** {@code jobRunner} runs a request as a job, and waits for its result. */
@@ -51,25 +62,33 @@ public final class PersonalTables implements UserTables {
             MetadataStore metadataStore,
             JobStore store,
             JobFiles files,
-            TableDirectory directory,
+            ReleaseCatalog catalog,
+            PersonalCatalogs catalogs,
             Function<QueryRequest, QueryResult> jobRunner) {
         this.membership = membership;
         this.store = store;
-        this.directory = directory;
+        this.catalog = catalog;
+        this.catalogs = catalogs;
+        directory = store.getTableDirectory();
         this.jobRunner = jobRunner;
         pins = new ResultPins(metadataStore);
         results = new ResultTables(store, files, memory.tableCache, memory.tableReads);
+        listings = new TableListings(store, catalog, results);
     }
 
     public static SkyshardException createUnknownTable(
-            ObjectType type, String name, List<PersonalTableList.Entry> allEntries) {
+            ObjectType type, String schemaName, String name, List<PersonalTableList.Entry> allEntries) {
         List<PersonalTableList.Entry> entries = TableDirectory.selectEntries(allEntries, type);
         return new SkyshardException(
                 ErrorCode.INVALID_QUERY,
-                "unknown " + type.getNoun() + " " + SchemaNames.MYDB + "." + name + "; available: "
+                "unknown " + type.getNoun() + " " + schemaName + "." + name + "; available: "
                         + (entries.isEmpty()
                                 ? "none"
                                 : String.join(", ", Lists.transform(entries, PersonalTableList.Entry::getName))));
+    }
+
+    public PersonalCatalogs getCatalogs() {
+        return catalogs;
     }
 
     public TableDirectory getDirectory() {
@@ -83,31 +102,94 @@ public final class PersonalTables implements UserTables {
     }
 
     @Override
-    public PinnedTable pinTable(
+    public PinnedObject pinObject(
             QueryRequest request, String queryId, ObjectType expectedType, String schemaName, String tableName) {
         String qualifiedName = schemaName + "." + tableName.toLowerCase(Locale.ROOT);
         if (schemaName.equals(SchemaNames.MYJOBS)) {
             checkJobResult(request.user(), tableName);
-            return tryPinResult(tableName, qualifiedName).orElseThrow(() -> createDroppedTable(qualifiedName));
+            return tryPinResults(List.of(tableName), qualifiedName)
+                    .orElseThrow(() -> createDroppedTable(qualifiedName));
         }
-        request.role().checkPersonalTables();
-        Optional<PinnedTable> pinned = Optional.empty();
-        // A replacement between the two reads deletes the record, but leaves the name valid.
-        for (String previousJobId = ""; pinned.isEmpty(); ) {
-            List<PersonalTableList.Entry> entries = listCurrentEntries(request.user());
+        // A replacement or an INSERT between the two reads deletes what the entry lists, but leaves the name valid.
+        for (PersonalTableList.Entry previous = PersonalTableList.Entry.getDefaultInstance(); ; ) {
+            List<PersonalTableList.Entry> entries = listReadableEntries(request, schemaName);
             PersonalTableList.Entry entry = TableDirectory.findEntry(entries, tableName)
-                    .orElseThrow(() -> createUnknownTable(expectedType, tableName, entries));
-            String jobId = entry.getJobId();
+                    .orElseThrow(() -> createUnknownTable(expectedType, schemaName, tableName, entries));
+            List<String> jobIds = TableDirectory.listJobIds(entry);
             // A job's next owner reads the files again, so a job pins even a cached table.
-            pinned = results.findCachedTable(jobId, ObjectType.fromNumber(entry.getObjectType()), entry.getEndTime())
-                    .filter(_ -> !JobIds.isValid(queryId))
-                    .or(() -> tryPinResult(jobId, qualifiedName));
-            if (pinned.isEmpty() && jobId.equals(previousJobId)) {
-                throw createDroppedTable(qualifiedName);
+            Optional<? extends PinnedObject> pinned = entry.getCatalogName().isEmpty()
+                    ? results.findCachedTable(
+                                    jobIds,
+                                    ObjectType.fromNumber(entry.getObjectType()),
+                                    entry.getEndTime(),
+                                    qualifiedName)
+                            .filter(_ -> !JobIds.isValid(queryId))
+                            .or(() -> tryPinResults(jobIds, qualifiedName))
+                    : tryPinCatalog(entry).map(PinnedCatalog::new);
+            if (pinned.isPresent()) {
+                return pinned.get();
+            } else if (entry.equals(previous)) {
+                throw entry.getCatalogName().isEmpty()
+                        ? createDroppedTable(qualifiedName)
+                        : createDeletedCatalog(qualifiedName);
             }
-            previousJobId = jobId;
+            previous = entry;
         }
-        return pinned.get();
+    }
+
+    /** Returns what the caller may read of a schema, with every grant and revocation that was acknowledged before this call. */
+    private List<PersonalTableList.Entry> listReadableEntries(QueryRequest request, String schemaName) {
+        if (schemaName.equals(SchemaNames.MYDB)) {
+            request.role().checkPersonalTables();
+            return listCurrentEntries(request.user());
+        }
+        String owner = schemaName.substring(SchemaNames.USER_PREFIX.length());
+        Set<String> grantees = TableGrants.listGrantees(request.user(), request.role(), request.groups());
+        List<PersonalTableList.Entry> entries = TableGrants.selectGranted(listCurrentEntries(owner), grantees);
+        if (!entries.isEmpty()) {
+            return entries;
+        }
+        // User names are case-sensitive, but unquoted names of schemas are not.
+        Set<String> owners = new HashSet<>(directory.listGrantors(grantees));
+        if (request.role() != UserRole.ANONYMOUS) {
+            owners.add(request.user());
+        }
+        owners.removeIf(other -> !other.equalsIgnoreCase(owner));
+        if (owners.size() != 1) {
+            // As for mydb, some clients send credentials only after a challenge.
+            request.role().checkPersonalTables();
+            return List.of();
+        }
+        String exactOwner = owners.iterator().next();
+        List<PersonalTableList.Entry> ownerEntries = directory.listEntries(exactOwner);
+        return request.role() != UserRole.ANONYMOUS && exactOwner.equals(request.user())
+                ? ownerEntries
+                : TableGrants.selectGranted(ownerEntries, grantees);
+    }
+
+    /** Returns nothing if the entry's catalog is dropped. A pin on a catalog that is DROPPING would not prevent its deletion. */
+    public Optional<PinnedRelease> tryPinCatalog(PersonalTableList.Entry entry) {
+        PinnedRelease pin;
+        try {
+            pin = catalog.pinReleaseByHash(entry.getCatalogHash());
+        } catch (SkyshardException e) {
+            if (e.getCode() != ErrorCode.NOT_FOUND) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+        if (catalog.listPersonalCatalogs().stream()
+                .anyMatch(record -> record.getName().equals(entry.getCatalogName()))) {
+            return Optional.of(pin);
+        }
+        pin.close();
+        return Optional.empty();
+    }
+
+    public static SkyshardException createDeletedCatalog(String qualifiedName) {
+        return new SkyshardException(
+                ErrorCode.INVALID_QUERY,
+                "an operator has deleted the rows of table " + qualifiedName + "; its owner can drop or replace it");
     }
 
     private void checkJobResult(String user, String jobId) {
@@ -120,21 +202,26 @@ public final class PersonalTables implements UserTables {
             throw new SkyshardException(
                     ErrorCode.INVALID_QUERY, "job " + jobId + " has no result in phase " + record.getPhase());
         }
-        if (TableDirectory.holdsTable(record)) {
+        if (!TableDirectory.getCreatedName(record).isEmpty()) {
             throw new SkyshardException(
                     ErrorCode.INVALID_QUERY,
-                    "the rows of job " + jobId + " are the table " + SchemaNames.MYDB + "." + record.getTableName());
+                    "the rows of job " + jobId + " are the table " + SchemaNames.MYDB + "."
+                            + TableDirectory.getCreatedName(record));
         }
     }
 
-    private Optional<PinnedTable> tryPinResult(String jobId, String qualifiedName) {
-        Subscription pin = pins.addEphemeralPin(jobId);
+    private Optional<PinnedTable> tryPinResults(List<String> jobIds, String qualifiedName) {
+        Map<String, Subscription> pinsByJobId = new HashMap<>();
         // The query's own thread may be interrupted, and need not wait for the quorum.
-        Subscription unpinning = () -> Thread.startVirtualThread(() -> removePin(jobId, pin));
+        Subscription unpinning = () -> Thread.startVirtualThread(() -> pinsByJobId.forEach(this::removePin));
         try {
-            Optional<PinnedTable> table = store.findRecord(jobId)
-                    .filter(found -> !found.getDeleted())
-                    .map(record -> results.openTable(record, qualifiedName, unpinning));
+            jobIds.forEach(jobId -> pinsByJobId.put(jobId, pins.addEphemeralPin(jobId)));
+            Optional<PinnedTable> table = Optional.of(jobIds.stream()
+                            .flatMap(jobId -> store.findRecord(jobId).stream())
+                            .filter(record -> !record.getDeleted())
+                            .toList())
+                    .filter(records -> records.size() == jobIds.size())
+                    .map(records -> results.openTable(records, qualifiedName, unpinning));
             if (table.isEmpty()) {
                 unpinning.close();
             }
@@ -157,9 +244,13 @@ public final class PersonalTables implements UserTables {
     }
 
     @Override
-    public PinnedTable reopenTable(String jobId, String qualifiedName) {
+    public PinnedTable reopenTable(List<String> jobIds, String qualifiedName) {
         return results.openTable(
-                store.findRecord(jobId).orElseThrow(() -> createDroppedTable(qualifiedName)), qualifiedName, () -> {});
+                jobIds.stream()
+                        .map(jobId -> store.findRecord(jobId).orElseThrow(() -> createDroppedTable(qualifiedName)))
+                        .toList(),
+                qualifiedName,
+                () -> {});
     }
 
     private static SkyshardException createDroppedTable(String qualifiedName) {
@@ -168,29 +259,24 @@ public final class PersonalTables implements UserTables {
 
     /** Lists nothing without a quorum, so that the schemas of the releases stay available. */
     @Override
-    public List<TableSchema> listPersonalTables(String user, UserRole role, boolean needsColumns) {
-        if (role == UserRole.ANONYMOUS || !membership.isConnected()) {
+    public List<TableSchema> listPersonalTables(String user, UserRole role, Set<String> groups, boolean needsColumns) {
+        if (!membership.isConnected()) {
             return List.of();
         }
-        return Concurrency.mapInParallel(
-                        TableDirectory.selectEntries(listCurrentEntries(user), ObjectType.TABLE),
-                        entry -> store.findRecord(entry.getJobId())
-                                .filter(TableDirectory::holdsTable)
-                                .map(record -> describeTable(record, needsColumns)))
-                .stream()
-                .flatMap(Optional::stream)
-                .toList();
-    }
-
-    private TableSchema describeTable(JobRecord record, boolean needsColumns) {
-        try {
-            return results.describeTable(record, record.getTableName());
-        } catch (SkyshardException e) {
-            if (needsColumns || !e.getCode().isRetryable()) {
-                throw e;
-            }
-            return ResultTables.createSchema(record, record.getTableName(), List.of());
+        store.awaitWriteBarrier();
+        List<TableSchema> tables = new ArrayList<>();
+        Set<String> grantees = TableGrants.listGrantees(user, role, groups);
+        Set<String> owners = directory.listGrantors(grantees);
+        if (role != UserRole.ANONYMOUS) {
+            tables.addAll(listings.describeOwnTables(directory.listEntries(user), needsColumns));
+            owners.remove(user);
         }
+        Concurrency.mapInParallel(
+                        owners,
+                        owner -> listings.describeSharedTables(
+                                owner, TableGrants.selectGranted(directory.listEntries(owner), grantees)))
+                .forEach(tables::addAll);
+        return tables;
     }
 
     @Override

@@ -4,9 +4,9 @@ import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.ForwardingList;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -20,6 +20,7 @@ import org.skyshard.common.geometry.StoredGeometries;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.ColumnStatistics;
+import org.skyshard.common.schema.SchemaNames;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
@@ -54,7 +55,7 @@ final class ResultTables {
     private final JobFiles files;
 
     /** A job runs again if a restore or forced start loses its completion, so its ID alone identifies no result. */
-    private record ResultKey(String jobId, long endMillis) {}
+    private record ResultKey(List<String> jobIds, long endMillis) {}
 
     private final AsyncCache<ResultKey, AttachedTable> smallTables;
 
@@ -75,11 +76,15 @@ final class ResultTables {
 
     /** {@code unpinning} runs when the table is closed. */
     private record OpenTable(
-            String jobId, ObjectType type, AttachedTable table, Supplier<ResultBlocks> blocks, Subscription unpinning)
+            List<String> jobIds,
+            ObjectType type,
+            AttachedTable table,
+            Supplier<ResultBlocks> blocks,
+            Subscription unpinning)
             implements UserTables.PinnedTable {
         @Override
-        public String getJobId() {
-            return jobId;
+        public List<String> listJobIds() {
+            return jobIds;
         }
 
         @Override
@@ -107,35 +112,60 @@ final class ResultTables {
     }
 
     /** Returns a table that is in memory, and so needs no pin. */
-    Optional<UserTables.PinnedTable> findCachedTable(String jobId, ObjectType type, long endMillis) {
-        return Optional.ofNullable(smallTables.synchronous().getIfPresent(new ResultKey(jobId, endMillis)))
+    Optional<UserTables.PinnedTable> findCachedTable(
+            List<String> jobIds, ObjectType type, long endMillis, String qualifiedName) {
+        return Optional.ofNullable(smallTables.synchronous().getIfPresent(new ResultKey(jobIds, endMillis)))
                 .map(table -> new OpenTable(
-                        jobId,
+                        jobIds,
                         type,
-                        table,
+                        new AttachedTable(table.schema().withName(qualifiedName, ""), table.batches()),
                         () -> {
-                            throw new IllegalStateException("the result of job " + jobId + " is attached");
+                            throw new IllegalStateException("the results of the jobs " + jobIds + " are attached");
                         },
                         () -> {}));
     }
 
-    UserTables.PinnedTable openTable(JobRecord record, String qualifiedName, Subscription unpinning) {
-        TableSchema schema = describeTable(record, qualifiedName);
-        ObjectType type = ObjectType.fromNumber(record.getObjectType());
+    /** Opens the concatenated results of {@code records}. The first defines the columns. */
+    UserTables.PinnedTable openTable(List<JobRecord> records, String qualifiedName, Subscription unpinning) {
+        TableSchema schema = describeTable(
+                records.getFirst().toBuilder()
+                        .setRowCount(records.stream()
+                                .mapToLong(JobRecord::getRowCount)
+                                .sum())
+                        .setByteCount(records.stream()
+                                .mapToLong(JobRecord::getByteCount)
+                                .sum())
+                        .build(),
+                qualifiedName);
+        ObjectType type = ObjectType.fromNumber(records.getFirst().getObjectType());
         // The nodes that apply a model read its file themselves.
         AttachedTable table = type != ObjectType.MODEL
                         && schema.estimateBytes(schema.rowCount()) <= MAXIMUM_ATTACHED_BYTES
                         && schema.rowCount() <= MAXIMUM_ATTACHED_ROW_COUNT
-                ? attachTable(record, qualifiedName)
+                ? attachTable(records, qualifiedName)
                 : new AttachedTable(schema, List.of());
         // A refresh runs in the background, because the scheduler that asks for the blocks must not wait.
         LoadingCache<String, ResultBlocks> blocks = Caffeine.newBuilder()
                 .executor(Thread::startVirtualThread)
                 .refreshAfterWrite(LOCATION_LIFETIME)
-                .build(id ->
-                        new ResultBlocks(files.readResult(store.findRecord(id).orElse(record))));
-        blocks.put(record.getId(), new ResultBlocks(files.readResult(record)));
-        return new OpenTable(record.getId(), type, table, () -> blocks.get(record.getId()), unpinning);
+                .build(_ -> readBlocks(Lists.transform(
+                        records, record -> store.findRecord(record.getId()).orElse(record))));
+        blocks.put(qualifiedName, readBlocks(records));
+        return new OpenTable(listIds(records), type, table, () -> blocks.get(qualifiedName), unpinning);
+    }
+
+    private static List<String> listIds(List<JobRecord> records) {
+        return records.stream().map(JobRecord::getId).toList();
+    }
+
+    /** Only a result whose parts have exactly its rows is followed by another. */
+    private ResultBlocks readBlocks(List<JobRecord> records) {
+        JobResult.Builder concatenation = JobResult.newBuilder();
+        for (JobRecord record : records) {
+            JobResult result = files.readResult(record);
+            concatenation.addAllParts(result.getPartsList()).addAllPartIndexes(result.getPartIndexesList());
+        }
+        return new ResultBlocks(concatenation.build());
     }
 
     TableSchema describeTable(JobRecord record, String name) {
@@ -150,16 +180,14 @@ final class ResultTables {
     }
 
     /** Only the columns of an upload itself get the VOTable type {@code char}; table metadata declares another. */
-    private static List<ColumnSchema> decodeColumns(JobResult result) {
+    static List<ColumnSchema> decodeColumns(JobResult result) {
         return StoredTables.decodeColumns(result.getColumnsList()).stream()
                 .map(ColumnSchema::unmarkUploaded)
                 .toList();
     }
 
     static TableSchema createSchema(JobRecord record, String name, List<ColumnSchema> columns) {
-        String description = "Created " + Instant.ofEpochSecond(record.getEndTime() / 1000)
-                + (record.getManifestHash().isEmpty() ? "" : " from release " + record.getRelease()) + "; "
-                + record.getByteCount() + " bytes";
+
         ColumnStatistics statistics = new ColumnStatistics(
                 0,
                 Double.NEGATIVE_INFINITY,
@@ -169,7 +197,7 @@ final class ResultTables {
         return new TableSchema(
                 name,
                 TableKind.RESULT,
-                description,
+                "",
                 columns,
                 TableSchema.NO_COLUMN,
                 TableSchema.NO_COLUMN,
@@ -180,53 +208,62 @@ final class ResultTables {
     }
 
     /** The result reads its batches through the cache, so that queued queries retain none beyond the cache's limit. */
-    private AttachedTable attachTable(JobRecord record, String qualifiedName) {
-        return new AttachedTable(loadTable(record, qualifiedName).schema(), new ForwardingList<>() {
+    private AttachedTable attachTable(List<JobRecord> records, String qualifiedName) {
+        // The owner and the grantees have different names for one cached table.
+        return new AttachedTable(loadTable(records).schema().withName(qualifiedName, ""), new ForwardingList<>() {
             @Override
             protected List<Batch> delegate() {
-                return loadTable(record, qualifiedName).batches();
+                return loadTable(records).batches();
             }
         });
     }
 
-    private AttachedTable loadTable(JobRecord record, String qualifiedName) {
+    private AttachedTable loadTable(List<JobRecord> records) {
         try {
             return smallTables
                     .get(
-                            new ResultKey(record.getId(), record.getEndTime()),
-                            _ -> readWithinBudget(record, qualifiedName))
+                            new ResultKey(listIds(records), records.getLast().getEndTime()),
+                            _ -> readWithinBudget(records))
                     .get();
         } catch (InterruptedException | ExecutionException e) {
             throw SkyshardException.classify(e);
         }
     }
 
-    private AttachedTable readWithinBudget(JobRecord record, String qualifiedName) {
-        int mebibytes = (int) (record.getByteCount() >> 20);
+    private AttachedTable readWithinBudget(List<JobRecord> records) {
+        int mebibytes =
+                (int) (records.stream().mapToLong(JobRecord::getByteCount).sum() >> 20);
         if (mebibytes == 0) {
-            return readTable(record, qualifiedName);
+            return readTable(records);
         }
-        try (AdmissionQueue.Ticket ticket = readMemory.enqueueWeighted(record.getUser(), mebibytes)) {
+        try (AdmissionQueue.Ticket ticket =
+                readMemory.enqueueWeighted(records.getFirst().getUser(), mebibytes)) {
             ticket.awaitAdmission();
-            return readTable(record, qualifiedName);
+            return readTable(records);
         } catch (InterruptedException e) {
             throw SkyshardException.classify(e);
         }
     }
 
-    private AttachedTable readTable(JobRecord record, String qualifiedName) {
-        JobResult result = readMovedResult(record);
+    private AttachedTable readTable(List<JobRecord> records) {
+        List<JobResult> results = records.stream().map(this::readMovedResult).toList();
         List<Batch> batches = new ArrayList<>();
-        List<ColumnSchema> columns = decodeColumns(result);
-        try (BatchSource rows = StoredGeometries.reformatRows(
-                ResultBlocks.openRows(
-                        new ResultLocations(store, files, record.getId()), result, 0, record.getRowCount()),
-                StoredGeometries.findColumnIndexes(columns))) {
-            for (Batch batch; (batch = rows.readBatch()) != null; ) {
-                batches.add(Batches.copy(batch));
+        List<ColumnSchema> columns = decodeColumns(results.getFirst());
+        for (int index = 0; index < records.size(); index++) {
+            JobRecord record = records.get(index);
+            try (BatchSource rows = StoredGeometries.reformatRows(
+                    ResultBlocks.openRows(
+                            new ResultLocations(store, files, record.getId()),
+                            results.get(index),
+                            0,
+                            record.getRowCount()),
+                    StoredGeometries.findColumnIndexes(columns))) {
+                for (Batch batch; (batch = rows.readBatch()) != null; ) {
+                    batches.add(Batches.copy(batch));
+                }
             }
         }
-        return AttachedTables.createTable(qualifiedName, columns, batches);
+        return AttachedTables.createTable(SchemaNames.MYDB, columns, batches);
     }
 
     /** A query may have waited for hours since it read {@code record}, and a repair replaces the list of parts. */

@@ -75,7 +75,7 @@ class ResultTablesTest {
                         files,
                         CachePool.createStandalone(0),
                         MemoryPool.createStandalone(0))
-                .openTable(opened, "mydb.t", () -> {})
+                .openTable(List.of(opened), "mydb.t", () -> {})
                 .getTable()
                 .batches();
 
@@ -107,16 +107,16 @@ class ResultTablesTest {
                     .setEndTime(endMillis)
                     .setResult(Payload.newBuilder().setInline(result.toByteString()))
                     .build();
-            assertThat(tables.findCachedTable(JOB_ID, ObjectType.TABLE, endMillis))
+            assertThat(tables.findCachedTable(List.of(JOB_ID), ObjectType.TABLE, endMillis, "mydb.t"))
                     .isEmpty();
-            assertThat(tables.openTable(record, "mydb.t", () -> {})
+            assertThat(tables.openTable(List.of(record), "mydb.t", () -> {})
                             .getTable()
                             .schema()
                             .columns()
                             .getFirst()
                             .name())
                     .isEqualTo("x" + endMillis);
-            assertThat(tables.findCachedTable(JOB_ID, ObjectType.TABLE, endMillis))
+            assertThat(tables.findCachedTable(List.of(JOB_ID), ObjectType.TABLE, endMillis, "mydb.t"))
                     .isPresent();
         }
     }
@@ -147,7 +147,7 @@ class ResultTablesTest {
                     .setResult(Payload.newBuilder().setInline(result.toByteString()))
                     .build();
             var _ = CompletableFuture.runAsync(
-                    () -> tables.openTable(record, "mydb.t", () -> {}), Thread::startVirtualThread);
+                    () -> tables.openTable(List.of(record), "mydb.t", () -> {}), Thread::startVirtualThread);
         }
         await().during(Duration.ofMillis(300))
                 .atMost(Duration.ofMinutes(1))

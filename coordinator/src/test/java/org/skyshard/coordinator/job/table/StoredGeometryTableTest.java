@@ -60,7 +60,7 @@ class StoredGeometryTableTest {
                 CachePool.createStandalone(20 << 20),
                 MemoryPool.createStandalone(20 << 20));
 
-        try (UserTables.PinnedTable table = tables.openTable(record, "mydb.t", () -> {})) {
+        try (UserTables.PinnedTable table = tables.openTable(List.of(record), "mydb.t", () -> {})) {
             assertThat(Batches.toRows(table.getTable().batches().getFirst()))
                     .containsExactly(List.of(storedText, expectedText), Arrays.asList(null, null));
             assertThat(table.locateRows(0, 2).getGeometryColumnIndexesList())
