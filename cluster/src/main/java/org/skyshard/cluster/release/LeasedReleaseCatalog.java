@@ -456,6 +456,14 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
         }
 
         @Override
+        public boolean isArchived() {
+            return lease.getSnapshot()
+                    .findByHash(manifest.getHash())
+                    .filter(ReleaseRecord::hasArchive)
+                    .isPresent();
+        }
+
+        @Override
         public boolean isDeleted() {
             return lease.getSnapshot().findByHash(manifest.getHash()).isEmpty();
         }

@@ -14,6 +14,11 @@ public interface PinnedRelease extends AutoCloseable {
     /** Returns whether the release was deleted despite this pin, because this coordinator's lease had expired. Does not block. */
     boolean isDeleted();
 
+    /** Returns whether repair can fetch the release's files from an archive. */
+    default boolean isArchived() {
+        return false;
+    }
+
     @Override
     void close();
 }

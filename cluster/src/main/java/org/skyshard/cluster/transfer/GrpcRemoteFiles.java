@@ -67,7 +67,7 @@ public final class GrpcRemoteFiles implements RemoteFiles {
                 .setIoClass(ioClass.name())
                 .build();
         Runnable pollAction = () -> checkAvailable(node);
-        return ioClass == IoClass.RESULT
+        return ioClass == IoClass.RESULT || ioClass == IoClass.LOAD
                 ? openStream(node, request, STALL_TIMEOUT, pollAction)
                 : openCall(node, request, STALL_TIMEOUT, pollAction);
     }

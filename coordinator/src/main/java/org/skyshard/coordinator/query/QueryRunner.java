@@ -15,8 +15,10 @@ import org.skyshard.cluster.concurrent.PollingScheduler;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
+import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
+import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.QueryTrace;
@@ -48,6 +50,7 @@ import org.skyshard.planner.api.TableChange;
 public final class QueryRunner {
     private static final long MINIMUM_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long SCAN_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final Duration ARCHIVE_FETCH_TIME = Duration.ofMinutes(1);
     private static final Duration SCAN_GRACE_PER_WORKER = Duration.ofMillis(120);
     private static final int CONCURRENT_INDEX_REQUEST_COUNT = 16;
 
@@ -68,6 +71,7 @@ public final class QueryRunner {
     private final AdmissionQueue interactiveJobs;
 
     private final SchedulerSettings settings;
+    private final Duration archiveGrace;
     private final QueryRegistry registry;
     private final ChunkSelector chunkSelector;
     private final ScanAssignment assignment;
@@ -117,6 +121,8 @@ public final class QueryRunner {
         counters.registerGauge("inline_partial_bytes", inlineBudget::getReservedBytes);
         this.scanStepPermits = new Semaphore(Math.max(2, configuration.coreCount() / 3), true);
         this.settings = SchedulerSettings.readSettings(configuration.settings());
+        this.archiveGrace =
+                configuration.settings().getValue(NodeSettings.REPAIR_DELAY).plus(ARCHIVE_FETCH_TIME);
         IntSupplier workerCount = () -> membership.getWorkers().size();
         this.lookupLoads = new LookupLoads(workerCount);
         LocationCache locations = new LocationCache(memory.locationCache);
@@ -142,14 +148,20 @@ public final class QueryRunner {
         return admission.enqueueResumed(user);
     }
 
-    /** A large cluster takes longer to restart, and its scans have more work to lose. */
+    /** A large cluster takes longer to restart, and its scans have more work to lose. A scan of an archived release also waits for the repair. */
     private SchedulerSettings getScanSettings(PreparedQuery query) {
         int workerCount = query.sources().listReleases().stream()
                 .mapToInt(release -> release.getPlacement().getWorkerIds().size())
                 .max()
                 .orElse(0);
-        Duration defaultGrace =
-                Comparators.max(settings.unavailableGrace(), SCAN_GRACE_PER_WORKER.multipliedBy(workerCount));
+        Duration defaultGrace = Comparators.max(
+                settings.unavailableGrace(),
+                SCAN_GRACE_PER_WORKER
+                        .multipliedBy(workerCount)
+                        .plus(
+                                query.sources().listReleases().stream().anyMatch(PinnedRelease::isArchived)
+                                        ? archiveGrace
+                                        : Duration.ZERO));
         return new SchedulerSettings(
                 settings.heartbeatTimeout(),
                 settings.progressTimeout(),

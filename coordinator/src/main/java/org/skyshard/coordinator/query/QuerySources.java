@@ -70,6 +70,11 @@ public final class QuerySources implements AutoCloseable {
         }
 
         @Override
+        public boolean isArchived() {
+            return pin.isArchived();
+        }
+
+        @Override
         public boolean isDeleted() {
             return pin.isDeleted();
         }
