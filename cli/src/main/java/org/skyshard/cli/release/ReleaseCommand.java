@@ -126,7 +126,7 @@ public final class ReleaseCommand {
                 return;
             }
             TextTable.printRows(
-                    List.of("NAME", "STATE", "CURRENT", "SIZE", "REPLICATION", "BASE", "OWN"),
+                    List.of("NAME", "STATE", "CURRENT", "SIZE", "REPLICATION", "BASE", "OWN", "ARCHIVE"),
                     releases.stream().map(ReleaseCommand::describeRelease).toList(),
                     System.out);
         }
@@ -384,7 +384,7 @@ public final class ReleaseCommand {
                 isLoading ? "" : formatBytes(release.totalBytes()),
                 isLoading ? "" : String.valueOf(release.replicationFactor()),
                 Strings.nullToEmpty(release.base()),
-                isLoading ? "" : formatBytes(release.ownBytes()));
+                isLoading ? "" : formatBytes(release.ownBytes()), Strings.nullToEmpty(release.archive()));
     }
 
     static void printSummary(ReleaseContents.Summary summary, double seconds) {

@@ -40,7 +40,7 @@ public final class ArchiveKeys {
 
     private static Matcher matchName(String fileName) {
         Matcher matcher = FILE_NAME.matcher(fileName);
-        if (!matcher.matches() || fileName.contains("/../")) {
+        if (!matcher.matches() || fileName.contains("../")) {
             throw new SkyshardException(
                     ErrorCode.INVALID_INPUT, "'" + fileName + "' is not the name of a release's file");
         }

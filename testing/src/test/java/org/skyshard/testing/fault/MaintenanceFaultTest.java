@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -27,7 +28,7 @@ import org.skyshard.coordinator.release.LoadRequest;
 import org.skyshard.testing.ProcessCluster;
 
 /**
- * Mixes appends, drains, failed disks, absent workers, weights and maintenance. Whenever {@code cluster health} succeeds or a drain returns, it destroys what the manual
+ * Mixes appends, drains, failed disks, absent workers, weights, maintenance, archives and changes of replication. Whenever {@code cluster health} succeeds or a drain returns, it destroys what the manual
  * allows, and then compares every row. {@code skyshard.seed} and {@code skyshard.steps} select other and longer runs.
  */
 class MaintenanceFaultTest {
@@ -41,7 +42,10 @@ class MaintenanceFaultTest {
         CHANGE_OF_WEIGHTS,
         DRAIN_DURING_MAINTENANCE,
         APPEND_BESIDE_ABSENT_WORKER,
-        APPEND_DURING_DRAIN
+        APPEND_DURING_DRAIN,
+        ONE_REPLICA_WITH_ARCHIVE,
+        CHANGES_OF_REPLICATION_DURING_DRAIN,
+        RESTORE_OF_DROPPED_VERSION
     }
 
     @TempDir
@@ -55,6 +59,16 @@ class MaintenanceFaultTest {
 
     @Test
     void losesNoRowWhereHealthOrADrainAllowsADestruction() throws IOException {
+        runSteps(List.of(Scenario.values()), 4);
+    }
+
+    @Test
+    void losesNoRowWhereAnArchiveAllowsADestruction() throws IOException {
+        runSteps(List.copyOf(EnumSet.range(Scenario.ONE_REPLICA_WITH_ARCHIVE, Scenario.RESTORE_OF_DROPPED_VERSION)), 3);
+    }
+
+    /** The steps after {@code firstScenarios} draw theirs. */
+    private void runSteps(List<Scenario> firstScenarios, int defaultStepCount) throws IOException {
         Map<String, String> settings = Map.of(
                 "disk.extra_directories",
                         Files.createDirectory(directory.resolve("disks")).toString(),
@@ -69,16 +83,19 @@ class MaintenanceFaultTest {
             publishVersion();
             client.fetchRows("CREATE TABLE mydb.snapshot_rows AS SELECT * FROM object");
             awaitHealth();
-            for (int step = 0; step < Integer.getInteger("skyshard.steps", 4); step++) {
+            for (int step = 0; step < Integer.getInteger("skyshard.steps", defaultStepCount); step++) {
                 List<String> workerIds = new ArrayList<>(cluster.listNodeIds(NodeRole.WORKER));
                 Collections.shuffle(workerIds, random);
-                Scenario scenario = Scenario.values()[
-                        step < Scenario.values().length ? step : random.nextInt(Scenario.values().length)];
+                Scenario scenario = step < firstScenarios.size()
+                        ? firstScenarios.get(step)
+                        : Scenario.values()[random.nextInt(Scenario.values().length)];
                 System.out.println("step " + step + ": " + scenario + " with " + workerIds);
                 runScenario(scenario, workerIds.get(0), workerIds.get(1), workerIds.get(2));
                 cluster.restartNodes();
                 awaitHealth();
                 checkRows();
+                // An append needs two replicas of its base.
+                setReplication(versionCount - 1, 2);
             }
         }
     }
@@ -130,6 +147,44 @@ class MaintenanceFaultTest {
                     awaitHealth();
                 }
             }
+            case ONE_REPLICA_WITH_ARCHIVE -> {
+                publishVersion();
+                int firstVersion = versionCount - 1 - random.nextInt(2);
+                for (int version :
+                        random.nextBoolean() ? List.of(firstVersion) : List.of(versionCount - 2, versionCount - 1)) {
+                    archiveVersion(version);
+                    setReplication(version, 1);
+                }
+                awaitHealth();
+                destroyWorker(faultyId);
+                awaitHealth();
+            }
+            case CHANGES_OF_REPLICATION_DURING_DRAIN -> {
+                setReplication(versionCount - 1, 3);
+                publishVersion();
+                runClusterCommand("drain", "--no-wait", drainedId).getSuccessfulOutput();
+                setReplication(versionCount - 1 - random.nextInt(2), 2);
+                drainAndDestroyWorker(drainedId);
+            }
+            case RESTORE_OF_DROPPED_VERSION -> {
+                publishVersion();
+                int version = versionCount - 1 - random.nextInt(2);
+                String url = archiveVersion(version);
+                new ReleaseClient(client).dropRelease("v" + version);
+                if (random.nextBoolean()) {
+                    cluster.killNodes(faultyId);
+                }
+                ProcessCluster.runCommand(
+                                "release",
+                                "restore",
+                                url,
+                                "--release=v" + version,
+                                "--replication=" + random.nextInt(1, 3),
+                                "--publish",
+                                "--url=" + cluster.getUrl(0))
+                        .getSuccessfulOutput();
+                awaitHealth();
+            }
             case APPEND_DURING_DRAIN -> {
                 runClusterCommand("drain", "--no-wait", drainedId).getSuccessfulOutput();
                 publishVersion();
@@ -137,6 +192,16 @@ class MaintenanceFaultTest {
             }
         }
         destroyWorker(lostId);
+    }
+
+    private String archiveVersion(int version) {
+        return new ReleaseClient(client)
+                .archiveRelease(
+                        "v" + version, directory.resolve("archive").toUri().toString(), _ -> {});
+    }
+
+    private void setReplication(int version, int replicationFactor) {
+        var _ = new ReleaseClient(client).setReplication("v" + version, replicationFactor, () -> {});
     }
 
     private void drainAndDestroyWorker(String workerId) throws IOException {

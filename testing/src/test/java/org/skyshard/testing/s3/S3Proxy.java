@@ -2,6 +2,8 @@ package org.skyshard.testing.s3;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -12,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import javax.net.ssl.SSLContext;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
@@ -21,6 +24,7 @@ import org.apache.hc.core5.http.HttpHost;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.http.io.entity.EntityUtils;
 import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
 
 /** Forwards requests to an {@link S3Server}, counts the bytes of objects, and injects faults. */
@@ -56,16 +60,26 @@ final class S3Proxy implements AutoCloseable {
     private volatile Function<Request, Fault> faults = _ -> Fault.NONE;
 
     S3Proxy(int storePort) throws IOException {
+        this(storePort, "127.0.0.1", null);
+    }
+
+    /** Serves HTTPS unless {@code sslContext} is null. */
+    S3Proxy(int storePort, String loopbackHost, @Nullable SSLContext sslContext) throws IOException {
         System.setProperty("sun.net.httpserver.nodelay", "true");
         this.storePort = storePort;
-        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 256);
+        InetSocketAddress address = new InetSocketAddress(loopbackHost, 0);
+        server = sslContext == null ? HttpServer.create(address, 256) : HttpsServer.create(address, 256);
+        if (server instanceof HttpsServer secureServer) {
+            secureServer.setHttpsConfigurator(new HttpsConfigurator(sslContext));
+        }
         server.setExecutor(executor);
         server.createContext("/", this::handleRequest);
         server.start();
     }
 
     String getUrl() {
-        return "http://127.0.0.1:" + server.getAddress().getPort();
+        return (server instanceof HttpsServer ? "https" : "http") + "://" + server.getAddress().getHostString() + ":"
+                + server.getAddress().getPort();
     }
 
     /** Also resets {@link #getObjectByteCount}. */
