@@ -18,8 +18,6 @@ A load needed the same paths on every worker, while data facilities keep catalog
   With the libraries' log level at debug, requests' headers would be logged, so those loggers stay at info.
 - The HTTP client is Apache 5, which the project already had. Netty's is excluded. The client is created at the first request, so an idle node has none.
 
-For archives, `S3Store` is in `cluster`, beside repair, and already has ranged reads into a stream with retries. It needs multipart uploads.
-
 ## Each byte once
 | option | downloads of a text file |
 | --- | --- |
@@ -50,7 +48,7 @@ with new keys each time.
 The aim of 20% over local files is not shown: the medians are 23 to 56% slower for large files, with the store on the same cores.
 
 ## Left
-- Measure with the store on other cores, with 30 ms of latency, and on an input larger than the cache. No real AWS endpoint, HTTPS or virtual-hosted bucket was tested.
+- Measure with the store on other cores, with 30 ms of latency, and on an input larger than the cache. No real AWS endpoint or virtual-hosted bucket was tested; `ArchiveStoreTest` covers HTTPS.
 - The last pass stores blocks that nobody reads again. For Parquet it could bypass the cache, and save a write and a hop for most bytes.
 - The final check sends one HEAD for each object, from as many threads as the coordinator has cores. A second listing would be faster for millions.
 - A pattern with a slash lists everything below its literal directory.

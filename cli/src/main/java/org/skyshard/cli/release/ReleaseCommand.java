@@ -384,7 +384,8 @@ public final class ReleaseCommand {
                 isLoading ? "" : formatBytes(release.totalBytes()),
                 isLoading ? "" : String.valueOf(release.replicationFactor()),
                 Strings.nullToEmpty(release.base()),
-                isLoading ? "" : formatBytes(release.ownBytes()), Strings.nullToEmpty(release.archive()));
+                isLoading ? "" : formatBytes(release.ownBytes()),
+                Strings.nullToEmpty(release.archive()));
     }
 
     static void printSummary(ReleaseContents.Summary summary, double seconds) {

@@ -118,14 +118,14 @@ class ReplicationChangeTest {
                 release -> release.toBuilder()
                         .setPlacement(placement.toBuilder().setName(placement.getName() + "_absent"))
                         .build());
-FileStore files = cluster.startNode(workerId).getFileStore();
+        FileStore files = cluster.startNode(workerId).getFileStore();
 
-// The successive deletions in other lineages show that the deleter has made its passes.
-for (int pass = 0; pass < 3; pass++) {
-ReleaseManifest other = TestReleases.loadRelease(cluster, "other" + pass, UNIT_COUNT, 3, 10);
-setReplication(other.getName(), 2);
-await().atMost(TIMEOUT).until(() -> other.streamFiles().anyMatch(file -> !files.containsFile(file.name())));
-}
+        // The successive deletions in other lineages show that the deleter has made its passes.
+        for (int pass = 0; pass < 3; pass++) {
+            ReleaseManifest other = TestReleases.loadRelease(cluster, "other" + pass, UNIT_COUNT, 3, 10);
+            setReplication(other.getName(), 2);
+            await().atMost(TIMEOUT).until(() -> other.streamFiles().anyMatch(file -> !files.containsFile(file.name())));
+        }
 
         assertThat(derived.streamFiles()).allMatch(file -> files.containsFile(file.name()));
     }

@@ -98,8 +98,7 @@ class ArchiveStoreTest {
     @Test
     void usesHttpsOnlyWithATrustedCertificateForTheEndpoint() throws Exception {
         for (String host : List.of("127.0.0.1", "127.0.0.2")) {
-            NodeCredentials credentials =
-                    CredentialsGenerator.generateCredentials(directory.resolve(host), List.of());
+            NodeCredentials credentials = CredentialsGenerator.generateCredentials(directory.resolve(host), List.of());
             try (S3Proxy proxy = new S3Proxy(server.getPort(), host, credentials.createSslContext())) {
                 clearTrustStore();
                 assertThatThrownBy(() -> openStore(proxy).listObjects("secure"))

@@ -5,7 +5,6 @@ import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -78,7 +77,8 @@ final class S3Proxy implements AutoCloseable {
     }
 
     String getUrl() {
-        return (server instanceof HttpsServer ? "https" : "http") + "://" + server.getAddress().getHostString() + ":"
+        return (server instanceof HttpsServer ? "https" : "http") + "://"
+                + server.getAddress().getHostString() + ":"
                 + server.getAddress().getPort();
     }
 
