@@ -190,7 +190,7 @@ public final class TapServer implements AutoCloseable {
                                 backend.getJobService(),
                                 new DocumentStreamer(
                                         new BufferBudget(memory.jobDocuments), configuration.getStallTimeout())),
-                        new ResultRoutes(backend, context),
+                        new ResultRoutes(backend, context, disconnectMonitor),
                         new JobWriteRoutes(backend.getJobService(), context, memory),
                         new VosiRoutes(
                                 backend,

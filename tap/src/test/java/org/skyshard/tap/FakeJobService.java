@@ -181,8 +181,13 @@ final class FakeJobService implements JobService {
     }
 
     @Override
+    public QueryResult openPreview(String id) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public JobProgress getProgress(String id) {
-        return new JobProgress(3, 2, 12, START_TIME.plusSeconds(3600), List.of(4, 5), Map.of("rerun_chunks", 1L));
+        return new JobProgress(3, 2, 12, START_TIME.plusSeconds(3600), "", List.of(4, 5), Map.of("rerun_chunks", 1L));
     }
 
     @Override

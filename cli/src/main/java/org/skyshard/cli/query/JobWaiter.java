@@ -22,9 +22,11 @@ public final class JobWaiter {
         }
     }
 
-    /** Returns the phase, with the queue position or the completed share where there is one. */
+    /** Returns the phase, with the cause of a wait, the queue position or the completed share where there is one. */
     public static String describeProgress(JobSummary job) {
-        if (job.queuePosition() > 0) {
+        if (!job.waitReason().isEmpty()) {
+            return job.phase() + ", waiting: " + job.waitReason();
+        } else if (job.queuePosition() > 0) {
             return job.phase() + ", position " + job.queuePosition();
         } else if (job.plannedUnitCount() == 0) {
             return job.phase();

@@ -229,7 +229,9 @@ final class PlacementRebalancer {
         for (int slot : vacantSlots) {
             streamCopyHolders(slot / replicaCount)
                     .filter(worker -> canHold(worker, slot))
-                    .filter(worker -> normalizeBytes(incomingBytes[worker], worker) < 2 * maxIncomingBytes
+                    // Another release may have taken the receiver's space.
+                    .filter(worker -> (availableBytes[worker] > 0
+                                    && normalizeBytes(incomingBytes[worker], worker) < 2 * maxIncomingBytes)
                             || index.hasReplica(slot / replicaCount, workerIds.get(worker)))
                     .findFirst()
                     .ifPresentOrElse(worker -> assignSlot(slot, worker), () -> remainingSlots.add(slot));

@@ -100,6 +100,12 @@ public final class NodeSettings {
             COORDINATOR,
             "from the advertised host and `--port`",
             "The base URL to which other coordinators redirect clients, and from which they [fetch results during an upgrade](tap.md#large-downloads).");
+    public static final Setting<Duration> JOB_PREVIEW_RETENTION = defineSetting(
+            "job.preview_retention",
+            ofDurations("0s"),
+            COORDINATOR,
+            "1h",
+            "How long an aborted job keeps the partial results for its preview, if they have at most 64 MiB for each worker.");
     public static final Setting<Integer> JOB_REPLICATION = defineSetting(
             "job.replication",
             ofIntegers(1),

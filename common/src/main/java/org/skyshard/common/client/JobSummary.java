@@ -26,6 +26,7 @@ public record JobSummary(
         long completedUnitCount,
         long plannedUnitCount,
         String estimatedCompletion,
+        String waitReason,
         @Nullable SkyshardException error) {
     public boolean isFinal() {
         return phase.equals("COMPLETED") || phase.equals("ERROR") || phase.equals("ABORTED");
@@ -70,6 +71,7 @@ public record JobSummary(
                 getCount(job, "completedUnitCount"),
                 getCount(job, "plannedUnitCount"),
                 XmlDocuments.getText(job, "quote"),
+                XmlDocuments.getText(job, "waitReason"),
                 errorCode.isEmpty()
                         ? null
                         : new SkyshardException(ErrorCode.valueOf(errorCode), XmlDocuments.getText(job, "message")));

@@ -8,6 +8,8 @@ public final class TapHeaders {
     public static final String ROW_COUNT = "Skyshard-Row-Count";
     /** Present, with the value {@code true}, if MAXREC removed rows. */
     public static final String OVERFLOW = "Skyshard-Overflow";
+    /** The share of the scanned rows from which a job's preview derives. */
+    public static final String COMPLETED_FRACTION = "Skyshard-Completed-Fraction";
     /** The name of the ErrorCode of a failed request. */
     public static final String ERROR_CODE = "Skyshard-Error-Code";
     /** The request header that identifies the repeats of a job creation, CREATE TABLE or DROP TABLE. */

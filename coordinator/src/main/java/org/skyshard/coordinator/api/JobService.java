@@ -88,6 +88,12 @@ public interface JobService {
 
     QueryResult openResult(String jobId);
 
+    /**
+     * Computes the answer over the chunks that an active or aborted job has completed. Throws INVALID_INPUT, with the reason, if there is none.
+     * Interrupting the thread cancels it.
+     */
+    QueryResult openPreview(String jobId);
+
     /** Returns whether the metadata may have lost writes since the job was created, and with them another of its results. */
     boolean mayHaveEarlierResult(String jobId);
 

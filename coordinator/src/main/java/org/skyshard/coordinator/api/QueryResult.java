@@ -1,6 +1,7 @@
 package org.skyshard.coordinator.api;
 
 import java.util.List;
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.BatchSource;
@@ -21,6 +22,11 @@ public interface QueryResult extends AutoCloseable {
 
     /** Returns true if the request's row limit removed rows. */
     boolean isOverflow();
+
+    /** Returns the share of the scanned rows from which a job's preview derives, and nothing for a complete result. */
+    default OptionalDouble getCompletedFraction() {
+        return OptionalDouble.empty();
+    }
 
     /** Streams the rows with read-ahead. Every call, on any coordinator, gives the same batches in the same order. */
     default BatchSource openRows() {

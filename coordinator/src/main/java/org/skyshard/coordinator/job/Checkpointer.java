@@ -12,6 +12,7 @@ import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobLease;
+import org.skyshard.coordinator.job.store.PreviewRetention;
 import org.skyshard.coordinator.protocol.Checkpoint;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.protocol.JobRecord;
@@ -82,6 +83,7 @@ final class Checkpointer {
 
     private volatile CheckpointChain chain = CheckpointChain.EMPTY;
     private volatile boolean writing;
+    private volatile boolean hasSmallCheckpoint = true;
     private volatile long savedVersion;
     private volatile long savedUnitCount = -1;
     private volatile long savedNanos = System.nanoTime();
@@ -127,6 +129,7 @@ final class Checkpointer {
             restored = restored.appendFile(segment.getFile(), contents);
         }
         chain = restored;
+        recordSize(snapshot.build());
         return new SavedState(plan, snapshot.build(), latest.getSourcesHash());
     }
 
@@ -193,6 +196,11 @@ final class Checkpointer {
         }
     }
 
+    /** Returns whether {@link PreviewRetention#isSmall} holds for the last checkpoint. */
+    boolean hasSmallCheckpoint() {
+        return hasSmallCheckpoint;
+    }
+
     /** Drops the state that waits for a permit. */
     void cancelPendingWrite() {
         pending.set(null);
@@ -247,5 +255,11 @@ final class Checkpointer {
             }
         });
         chain = retained.appendFile(file, checkpoint);
+        recordSize(state.snapshot());
+    }
+
+    private void recordSize(ExecutionSnapshot snapshot) {
+        hasSmallCheckpoint = PreviewRetention.isSmall(
+                snapshot, storage.membership().getWorkers().size());
     }
 }

@@ -141,8 +141,9 @@ final class JobFileClassifier extends JobFileServiceGrpc.JobFileServiceImplBase 
                 return;
             }
             FileRetention retention = new FileRetention(record, storage.files().listFiles(record));
+            boolean retainsCheckpoint = storage.previews().retainsFiles(record);
             for (String name : names) {
-                switch (retention.classifyFile(name, report.getWorkerId())) {
+                switch (retention.classifyFile(name, report.getWorkerId(), retainsCheckpoint)) {
                     case OBSOLETE ->
                         unlistedNamesById
                                 .computeIfAbsent(record.getId(), _ -> new ArrayList<>())

@@ -49,6 +49,7 @@ record JobManager(
         JobSubmitter submitter,
         JobUpdater updater,
         ResultReader results,
+        PreviewReader previews,
         JobAttachments attachments,
         PersonalTables tables,
         ByteQuotas byteQuotas,
@@ -158,6 +159,11 @@ record JobManager(
     @Override
     public QueryResult openResult(String jobId) {
         return results.openResult(jobId);
+    }
+
+    @Override
+    public QueryResult openPreview(String jobId) {
+        return previews.openPreview(jobId);
     }
 
     @Override

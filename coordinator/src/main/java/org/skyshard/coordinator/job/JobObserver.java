@@ -179,6 +179,11 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     }
 
     @Override
+    public void handleRequeued(SkyshardException failure) {
+        tracker.recordRetry(failure);
+    }
+
+    @Override
     public void handleNewPlan(PreparedQuery revised) {
         query = revised;
     }

@@ -168,6 +168,7 @@ final class JobRun implements Runnable {
                     && tryHandOver()) {
                 return;
             }
+            tracker.recordRetry(failure);
             LOG.info("job {} will be retried: {}", lease.key().getId(), failure.getMessage());
             Thread.sleep(RETRY_DELAY);
         }
@@ -181,7 +182,7 @@ final class JobRun implements Runnable {
                     ErrorCode.LIMIT_EXCEEDED,
                     "job " + id + " lost its coordinator " + MAXIMUM_CRASH_COUNT + " times without progress");
         }
-        try (QueryMemory memory = requestMemory(record)) {
+        try (QueryMemory memory = requestMemory(storage, execution, record)) {
             try {
                 executeWithMemory(record, memory);
             } catch (QueryMemory.DeferralException _) {
@@ -206,14 +207,14 @@ final class JobRun implements Runnable {
                 checkpointer.restoreState(record, System.nanoTime() - grantNanos < CHECKPOINT_TIMEOUT.toNanos());
         JobRequest request = storage.files().readRequest(record);
         JobUploads uploads = new JobUploads(storage, record, request);
-        executeQuery(record, createQueryRequest(record, request, uploads), uploads, saved, memory);
+        executeQuery(record, createQueryRequest(execution, record, request, uploads), uploads, saved, memory);
     }
 
     private JobRecord readRecord() {
         return isBeingCreated() ? initialRecord : lease.updateRecord(_ -> {});
     }
 
-    private QueryMemory requestMemory(JobRecord record) {
+    static QueryMemory requestMemory(JobStorage storage, ExecutionServices execution, JobRecord record) {
         // Only a scan has pins before it executes.
         QueryMemory.Progress progress = record.getPhase() == JobRecord.Phase.EXECUTING
                 ? QueryMemory.Progress.EXECUTING
@@ -281,7 +282,8 @@ final class JobRun implements Runnable {
         }
     }
 
-    private QueryRequest createQueryRequest(JobRecord record, JobRequest request, JobUploads uploads) {
+    static QueryRequest createQueryRequest(
+            ExecutionServices execution, JobRecord record, JobRequest request, JobUploads uploads) {
         Map<String, String> parameters = request.getParametersMap();
         return new QueryRequest(
                 record.getUser(),
@@ -326,15 +328,15 @@ final class JobRun implements Runnable {
                 failure, storage.clock().getMillis(), tracker.getProgress().counters());
     }
 
-    /** Frees the partial files of a final job; those of an active one pass to its next owner. */
+    /** Frees the partial files of a final job, unless its preview needs them; those of an active one pass to its next owner. */
     private void endLeases() {
         try {
             JobRecord record =
                     storage.store().findCachedRecord(lease.key().getId()).orElse(JobRecord.getDefaultInstance());
-            if (!JobStore.isActive(record)) {
-                execution.leases().releaseEndedQuery(lease.key());
-            } else {
+            if (JobStore.isActive(record)) {
                 lease.withdrawCrash();
+            } else if (!storage.previews().retainsFiles(record) || !checkpointer.hasSmallCheckpoint()) {
+                execution.leases().releaseEndedQuery(lease.key());
             }
         } catch (SkyshardException e) {
             LOG.debug(

@@ -5,6 +5,7 @@ import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobStore;
+import org.skyshard.coordinator.job.store.PreviewRetention;
 import org.skyshard.coordinator.node.ClusterClock;
 
 /** The records and files of jobs, with the cluster state that their placement and expiry depend on. */
@@ -14,4 +15,5 @@ record JobStorage(
         ReleaseCatalog catalog,
         JobStore store,
         JobFiles files,
-        ClusterClock clock) {}
+        ClusterClock clock,
+        PreviewRetention previews) {}

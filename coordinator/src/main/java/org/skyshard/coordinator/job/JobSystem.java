@@ -30,6 +30,7 @@ import org.skyshard.coordinator.job.store.JobStateReporter;
 import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.JobViews;
 import org.skyshard.coordinator.job.store.PhaseWaiter;
+import org.skyshard.coordinator.job.store.PreviewRetention;
 import org.skyshard.coordinator.job.store.TableDirectory;
 import org.skyshard.coordinator.job.store.UsageLedger;
 import org.skyshard.coordinator.job.table.AbandonedCatalogs;
@@ -106,7 +107,14 @@ public final class JobSystem implements AutoCloseable {
         AbandonedCatalogs abandonedCatalogs = new AbandonedCatalogs(metadataStore, store, catalog, catalogs, clock);
         this.catalogSweeping =
                 new BackgroundTask("personal catalog sweep", CATALOG_SWEEP_INTERVAL, abandonedCatalogs::dropCatalogs);
-        JobStorage storage = new JobStorage(membership, metadataStore, catalog, store, files, clock);
+        JobStorage storage = new JobStorage(
+                membership,
+                metadataStore,
+                catalog,
+                store,
+                files,
+                clock,
+                new PreviewRetention(clock, settings.getValue(NodeSettings.JOB_PREVIEW_RETENTION)));
         ExecutionServices execution = new ExecutionServices(
                 localNode,
                 preparer,
@@ -161,6 +169,7 @@ public final class JobSystem implements AutoCloseable {
                 submitter,
                 updater,
                 new ResultReader(store, files, membership, channels),
+                new PreviewReader(storage, execution, fetcher),
                 new JobAttachments(store, files),
                 tables,
                 byteQuotas,
@@ -178,7 +187,8 @@ public final class JobSystem implements AutoCloseable {
     public void start() {
         server.addService(supervisor);
         server.addService(new JobFileClassifier(sweeper.getStorage()));
-        server.addService(new JobStateReporter(metadataStore, store));
+        server.addService(
+                new JobStateReporter(metadataStore, store, sweeper.getStorage().previews()));
         counters.registerGauge("active_jobs", supervisor::getRunningCount);
         supervisor.start();
         server.addService(new DrainReporter(localNode, sweeper, sweeping::requestRun));

@@ -35,6 +35,7 @@ record ProgressReader(Membership membership, RpcChannels channels, ClusterClock 
                 report.getRemainingMillis() == 0
                         ? null
                         : Instant.ofEpochMilli(clock.getMillis() + report.getRemainingMillis()),
+                report.getWaitReason(),
                 Ints.asList(UnitSets.decode(report.getCompletedChunks()).toArray()),
                 report.getCountersMap());
     }

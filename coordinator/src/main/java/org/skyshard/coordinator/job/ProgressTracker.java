@@ -1,8 +1,10 @@
 package org.skyshard.coordinator.job;
 
+import com.google.common.base.Ascii;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.protocol.ProgressReport;
 import org.skyshard.coordinator.schedule.ExecutionProgress;
 import org.skyshard.exchange.AdmissionQueue;
@@ -10,6 +12,8 @@ import org.skyshard.exchange.UnitSets;
 
 /** The progress of a job on its owner, and the estimate of its remaining time. Thread-safe. */
 final class ProgressTracker {
+    private static final int MAXIMUM_REASON_LENGTH = 1000;
+
     private AdmissionQueue.@Nullable Ticket ticket;
     private ExecutionProgress progress = ExecutionProgress.NONE;
     private final LongSupplier nanoClock;
@@ -18,6 +22,9 @@ final class ProgressTracker {
     private long peakUnitCount = -1;
 
     private long peakNanos;
+
+    /** The error that ended the last attempt, until the job makes progress again. */
+    private String retryReason = "";
 
     ProgressTracker(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
@@ -34,9 +41,14 @@ final class ProgressTracker {
     synchronized void recordProgress(ExecutionProgress current) {
         progress = current;
         if (current.acceptedUnitCount() > peakUnitCount) {
+            retryReason = "";
             peakUnitCount = current.acceptedUnitCount();
             peakNanos = nanoClock.getAsLong();
         }
+    }
+
+    synchronized void recordRetry(SkyshardException failure) {
+        retryReason = failure.getMessage();
     }
 
     /** Returns whether another attempt that fails as slowly as the last one would leave the job without progress for {@code limit}. */
@@ -52,6 +64,10 @@ final class ProgressTracker {
                 .setCompletedUnitCount(progress.acceptedUnitCount())
                 .setPlannedUnitCount(progress.plannedUnitCount())
                 .setRemainingMillis(progress.estimateRemainingMillis(ticket))
+                .setWaitReason(Ascii.truncate(
+                        progress.waitReason().isEmpty() ? retryReason : progress.waitReason(),
+                        MAXIMUM_REASON_LENGTH,
+                        "..."))
                 .setCompletedChunks(UnitSets.encode(progress.acceptedChunks()))
                 .putAllCounters(progress.counters())
                 .build();

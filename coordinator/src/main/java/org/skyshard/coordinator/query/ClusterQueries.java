@@ -79,6 +79,7 @@ public final class ClusterQueries extends QueryRegistryServiceGrpc.QueryRegistry
                         scan.getCompletedUnitCount(),
                         scan.getPlannedUnitCount(),
                         scan.getRemainingMillis() == 0 ? null : Instant.now().plusMillis(scan.getRemainingMillis()),
+                        "",
                         List.of(),
                         Map.of()))
                 .toList();

@@ -1,6 +1,7 @@
 package org.skyshard.coordinator.query;
 
 import java.util.Optional;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.schedule.ExecutionProgress;
 import org.skyshard.coordinator.schedule.QueryExecution;
@@ -31,6 +32,9 @@ public interface ExecutionObserver {
 
     /** Receives the state of an execution that a failure has ended, from which another attempt can continue. */
     default void handleSuspended(ExecutionSnapshot snapshot) {}
+
+    /** Receives the lack of a resource for which the query is queued again. */
+    default void handleRequeued(SkyshardException failure) {}
 
     /** Receives the complete result. If it throws an UnreadablePartialException, that partial is computed again. */
     default void handleResult(QueryOutput output, ExecutionProgress progress) throws InterruptedException {}

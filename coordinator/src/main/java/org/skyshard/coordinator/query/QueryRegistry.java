@@ -37,7 +37,7 @@ public final class QueryRegistry {
     }
 
     /** Registers the calling thread's synchronous query, which a cancellation interrupts. */
-    Registration registerSynchronousQuery(String queryId, QueryRequest request) {
+    public Registration registerSynchronousQuery(String queryId, QueryRequest request) {
         return addRegistration(new Registration(queryId, request, false, 0));
     }
 

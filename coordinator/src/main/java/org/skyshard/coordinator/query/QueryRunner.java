@@ -29,6 +29,7 @@ import org.skyshard.coordinator.query.RpcEnvironment.Notification;
 import org.skyshard.coordinator.schedule.DemotionException;
 import org.skyshard.coordinator.schedule.ExecutionProgress;
 import org.skyshard.coordinator.schedule.InlineBudget;
+import org.skyshard.coordinator.schedule.PreviewPlan;
 import org.skyshard.coordinator.schedule.QueryExecution;
 import org.skyshard.coordinator.schedule.QuerySpecification;
 import org.skyshard.coordinator.schedule.SchedulerSettings;
@@ -193,12 +194,49 @@ public final class QueryRunner {
             observer.handleResult(output, ExecutionProgress.NONE);
             return output;
         }
-        snapshot.getStagesList()
+        return runStages(new Run(key, query, stageChunks, explanation, snapshot, observer, registration), interactive);
+    }
+
+    /** The answer of {@link #runPreview}, and the share of the rows that it derives from. */
+    public record Preview(QueryOutput output, double completedFraction) {}
+
+    /**
+     * Finishes a job's plan, as the separate query {@code key}, over the chunks that its snapshot has completed. The caller releases {@code key},
+     * as for {@link #runQuery}.
+     */
+    public Preview runPreview(
+            QueryKey key,
+            PreparedQuery jobQuery,
+            String jobId,
+            ExecutionSnapshot jobSnapshot,
+            ExecutionObserver observer,
+            QueryRegistry.Registration registration)
+            throws InterruptedException {
+        PreparedQuery query =
+                jobQuery.withPlan(jobQuery.plan().toBuilder().clearKeptRows().build());
+        PreviewPlan preview = PreviewPlan.create(
+                query.plan(),
+                table -> query.sources().getRelease(table).getManifest(),
+                chunkSelector.selectChunks(query),
+                jobId,
+                jobSnapshot,
+                id -> membership.findNode(id).isPresent());
+        Map<Integer, StageChunks> chunks = preview.stageChunks();
+        Run run = new Run(
+                key, query, chunks, new Explanation(query, chunks, false), preview.snapshot(), observer, registration);
+        return new Preview(runStages(run, false), preview.completedFraction());
+    }
+
+    private QueryOutput runStages(Run run, boolean interactive) throws InterruptedException {
+        QueryKey key = run.key;
+        PreparedQuery query = run.query;
+        run.snapshot
+                .getStagesList()
                 .forEach(stage -> stage.getPartialsList().forEach(partial -> leases.addPartial(key, partial)));
         attachedTables.addQuery(key, query.sources().attachedTables);
-        addRouter(key, query, stageChunks, snapshot.getStagesCount() == 0);
+        addRouter(key, query, run.stageChunks, run.snapshot.getStagesCount() == 0);
         try {
-            return new Run(key, query, stageChunks, explanation, snapshot, observer, registration).execute(interactive);
+            return run.execute(interactive);
         } catch (SkyshardException e) {
             throw CastErrors.addColumnNames(e, query.plan());
         } finally {
@@ -303,6 +341,7 @@ public final class QueryRunner {
                     if (e.getCode() != ErrorCode.RESOURCE_EXHAUSTED) {
                         throw e;
                     }
+                    observer.handleRequeued(e);
                     action = exhaustedScans.reportExhaustion(sequence);
                     if (action == ExhaustedScans.Action.RETRY_ALONE
                             && !query.retries().tryRestart()) {

@@ -2,11 +2,15 @@ package org.skyshard.coordinator.query;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.RowRangeSource;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.api.RowGroupSource;
+import org.skyshard.exchange.partial.PartialFetcher;
+import org.skyshard.exchange.protocol.QueryKey;
 
 /** A result whose rows are read from other nodes each time that they are opened. */
 public final class StreamedResult implements QueryResult {
@@ -23,6 +27,7 @@ public final class StreamedResult implements QueryResult {
     private final @Nullable RowGroupSource rowGroups;
     private final Runnable closeAction;
     private volatile long byteCount;
+    private volatile OptionalDouble completedFraction = OptionalDouble.empty();
 
     public StreamedResult(
             String release,
@@ -49,6 +54,31 @@ public final class StreamedResult implements QueryResult {
         this.overflow = overflow;
         this.reader = reader;
         this.closeAction = closeAction;
+    }
+
+    /** Returns the result that reads {@code output} from its holders, and releases the query's files when it is closed. */
+    public static StreamedResult streamOutput(
+            QueryKey key, String release, QueryOutput output, PartialFetcher fetcher, PartialLeases leases) {
+        return new StreamedResult(
+                        release,
+                        output.columns(),
+                        output.rowCount(),
+                        output.overflow(),
+                        (firstRow, rowCount) -> new RowRangeSource(
+                                fetcher.openResult(key.getId(), output.partials()), firstRow, rowCount),
+                        () -> leases.release(key))
+                .setByteCount(output.estimateByteCount());
+    }
+
+    /** Returns this result. */
+    public StreamedResult setCompletedFraction(OptionalDouble fraction) {
+        completedFraction = fraction;
+        return this;
+    }
+
+    @Override
+    public OptionalDouble getCompletedFraction() {
+        return completedFraction;
     }
 
     @Override

@@ -19,7 +19,6 @@ import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AttachedTable;
-import org.skyshard.common.vector.RowRangeSource;
 import org.skyshard.coordinator.api.PinnedVersions;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
@@ -165,21 +164,14 @@ public final class SynchronousQueries implements QueryService {
         try (PreparedQuery query = preparer.prepareQuery(request, key.getId(), PinnedVersions.NONE, registration)) {
             request.trace().endPhase(QueryTrace.Phase.PLANNING);
             return query.tableChange() == null
-                    ? createResult(key, query.releaseName(), runQuery(key, request, query, registration, memory))
+                    ? StreamedResult.streamOutput(
+                            key,
+                            query.releaseName(),
+                            runQuery(key, request, query, registration, memory),
+                            fetcher,
+                            leases)
                     : null;
         }
-    }
-
-    private QueryResult createResult(QueryKey key, String releaseName, QueryOutput output) {
-        return new StreamedResult(
-                        releaseName,
-                        output.columns(),
-                        output.rowCount(),
-                        output.overflow(),
-                        (firstRow, rowCount) -> new RowRangeSource(
-                                fetcher.openResult(key.getId(), output.partials()), firstRow, rowCount),
-                        () -> leases.release(key))
-                .setByteCount(output.estimateByteCount());
     }
 
     private QueryOutput runQuery(

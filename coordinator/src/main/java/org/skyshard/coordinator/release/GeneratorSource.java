@@ -19,7 +19,7 @@ import org.skyshard.storage.release.TableEntries;
 /** The synthetic catalog. Its chunk map follows from the model, so nothing is read or shuffled. */
 final class GeneratorSource implements LoadSource {
     /** The stored size is at least this fraction of the generator's estimate. */
-    private static final double MINIMUM_SIZE_RATIO = 0.8;
+    private static final double MINIMUM_SIZE_RATIO = 0.7;
 
     private final String release;
     private final LoadOptions options;

@@ -221,6 +221,7 @@ public final class QueryExecution {
                 counters.recordPartial(stage, task.getNodeId(), TimeUnit.NANOSECONDS.toMillis(getElapsedNanos()));
             }
             if (stage.isComplete()) {
+                stage.completionElapsedNanos = getElapsedNanos();
                 stage.cancelTasks();
             }
         } else {
@@ -374,6 +375,9 @@ public final class QueryExecution {
                 stage.cancelTasks();
             } else if (stage.needsAssignment && !stage.isComplete() && !keptRows.isDeferred(stage)) {
                 if (stage.inputs.stream().allMatch(this::isConsumable)) {
+                    if (stage.firstElapsedNanos == 0 && stage.getLedger().getAcceptedCount() == 0) {
+                        stage.firstElapsedNanos = getElapsedNanos();
+                    }
                     dispatcher.assignUnits(stage);
                     // Skipping the chunks without routed rows can complete it.
                     resetConsumersIfChanged(stage);
@@ -477,6 +481,12 @@ public final class QueryExecution {
                 acceptedCount,
                 plannedCount,
                 getElapsedNanos(),
+                CompletionEstimator.estimateRemainingNanos(stages, query.stageChunks(), getElapsedNanos()),
+                stages.stream()
+                        .filter(stage -> stage.blocked && stage.needed && !stage.isComplete())
+                        .map(stage -> stage.blockedReason)
+                        .findFirst()
+                        .orElse(""),
                 scan == null ? new RoaringBitmap() : scan.getLedger().getAcceptedUnits(),
                 counters.getValues());
     }

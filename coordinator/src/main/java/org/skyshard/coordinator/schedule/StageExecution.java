@@ -54,7 +54,16 @@ final class StageExecution {
     /** When this execution first assigned a unit. */
     long startNanos;
 
+    /** In the query's elapsed time, under all owners: when the stage was first assigned, and when it completed; 0 before that. */
+    long firstElapsedNanos;
+
+    long completionElapsedNanos;
+
     boolean blocked;
+
+    /** Why some units have no worker, while the stage is blocked. */
+    String blockedReason = "";
+
     long blockedNanos;
     long graceNanos;
 
@@ -249,6 +258,11 @@ final class StageExecution {
         inlineBytes = 0;
     }
 
+    /** Returns the time for which the stage has run by the query's {@code elapsedNanos}. */
+    long getRunningNanos(long elapsedNanos) {
+        return (isComplete() && completionElapsedNanos > 0 ? completionElapsedNanos : elapsedNanos) - firstElapsedNanos;
+    }
+
     long getByteCount() {
         return byteCount;
     }
@@ -369,8 +383,11 @@ final class StageExecution {
     }
 
     StageSnapshot createSnapshot() {
-        StageSnapshot.Builder snapshot =
-                StageSnapshot.newBuilder().addAllPartials(ledger.getPartials()).setConsumedChecksum(consumedChecksum);
+        StageSnapshot.Builder snapshot = StageSnapshot.newBuilder()
+                .addAllPartials(ledger.getPartials())
+                .setConsumedChecksum(consumedChecksum)
+                .setFirstElapsedNanos(firstElapsedNanos)
+                .setCompletionElapsedNanos(completionElapsedNanos);
         failures.getUnitsByLossCount().forEach(units -> snapshot.addFailedUnits(UnitSets.encode(units)));
         Map<String, RoaringBitmap> movedChunks = new TreeMap<>();
         for (Task task : tasks) {
@@ -386,6 +403,8 @@ final class StageExecution {
 
     void restore(StageSnapshot snapshot) {
         consumedChecksum = snapshot.getConsumedChecksum();
+        firstElapsedNanos = snapshot.getFirstElapsedNanos();
+        completionElapsedNanos = snapshot.getCompletionElapsedNanos();
         for (Partial partial : snapshot.getPartialsList()) {
             // A later version may prune more chunks. The ledger then rejects the partial, and its other units rerun.
             addPartial(UnitSets.decode(partial.getUnits()), partial);

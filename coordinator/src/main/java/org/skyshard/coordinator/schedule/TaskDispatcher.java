@@ -110,6 +110,11 @@ final class TaskDispatcher {
         }
         stage.blocked = blocked;
         if (blocked) {
+            stage.blockedReason = cause != null
+                    ? cause.getMessage()
+                    : "no reachable worker can run "
+                            + assignment.unassignedUnits().getCardinality()
+                            + (stage.isChunkStage() ? " chunks" : " units");
             checkGracePeriod(stage, assignment.unassignedUnits());
         }
     }

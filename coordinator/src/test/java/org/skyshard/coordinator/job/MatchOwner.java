@@ -76,7 +76,8 @@ final class MatchOwner implements SchedulerEnvironment {
             null,
             null,
             null,
-            new ClusterClock(null, null, null, null));
+            new ClusterClock(null, null, null, null),
+            null);
 
     private final MatchSimulation simulation;
     private final JobLease lease;

@@ -15,6 +15,9 @@ public final class Partials {
     /** The heap that an inline partial occupies on its owner, apart from its payload. */
     public static final int INLINE_OVERHEAD_BYTES = 512;
 
+    /** In the name of a file, ends the ID of the query that holds it, if another query reads it. */
+    static final char OWNER_SEPARATOR = '/';
+
     private Partials() {}
 
     static String createName(String series, int number) {
@@ -30,6 +33,18 @@ public final class Partials {
         return partial.getFileNumbers().isEmpty()
                 ? RoaringBitmap.bitmapOf(Integer.parseInt(name.substring(name.lastIndexOf('.') + 1)))
                 : UnitSets.decode(partial.getFileNumbers());
+    }
+
+    /** Returns a description by which another query reads a partial of query {@code ownerId}. */
+    public static Partial qualifyPartial(Partial partial, String ownerId) {
+        return partial.getHolderId().isEmpty()
+                ? partial
+                : partial.toBuilder()
+                        .setName(ownerId + OWNER_SEPARATOR + partial.getName())
+                        .clearReplicas()
+                        .addAllReplicas(
+                                Lists.transform(partial.getReplicasList(), replica -> qualifyPartial(replica, ownerId)))
+                        .build();
     }
 
     /** Returns the size of the rows without compression. */

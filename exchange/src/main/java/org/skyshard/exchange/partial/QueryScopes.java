@@ -263,6 +263,10 @@ public final class QueryScopes {
 
     /** Fails with CORRUPT_DATA if the file is missing. */
     public PartialFile getFile(String queryId, String name) {
+        int separatorIndex = name.indexOf(Partials.OWNER_SEPARATOR);
+        if (separatorIndex >= 0) {
+            return getFile(name.substring(0, separatorIndex), name.substring(separatorIndex + 1));
+        }
         QueryScope scope;
         synchronized (this) {
             scope = scopes.get(queryId);

@@ -166,6 +166,7 @@ public final class ConsoleRoutes implements Routes {
                         progress.completedUnitCount(),
                         progress.plannedUnitCount(),
                         progress.estimatedCompletion(),
+                        progress.waitReason(),
                         List.of(),
                         progress.counters());
     }

@@ -16,6 +16,7 @@ import org.apache.arrow.flatbuf.Type;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.api.ResultStatus;
 
 /** Builds the Schema message of an Arrow stream. */
 final class ArrowSchema {
@@ -36,7 +37,9 @@ final class ArrowSchema {
                 "skyshard.release",
                 result.getRelease(),
                 "skyshard.query_status",
-                result.isOverflow() ? "OVERFLOW" : "OK");
+                ResultStatus.formatStatus(result),
+                "skyshard.completed_fraction",
+                ResultStatus.formatCompletedFraction(result));
         return Schema.createSchema(builder, Endianness.Little, builder.createVectorOfTables(fields), metadata, 0);
     }
 

@@ -20,6 +20,7 @@ import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.api.ResultStatus;
 import org.skyshard.coordinator.protocol.OutputColumn;
 
 /** Writes a FITS binary table. It reads the result twice, because the header holds text widths and NULL values. Arrays need a third pass, for the heap after the rows. */
@@ -90,7 +91,10 @@ final class FitsEncoder implements ResultEncoder {
                 .addValue("TFIELDS", columns.length)
                 .addString("EXTNAME", "result")
                 .addString("RELEASE", result.getRelease())
-                .addString("QSTATUS", result.isOverflow() ? "OVERFLOW" : "OK");
+                .addString("QSTATUS", ResultStatus.formatStatus(result));
+        if (result.getCompletedFraction().isPresent()) {
+            header.addValue("FRACTION", ResultStatus.formatCompletedFraction(result));
+        }
         Set<String> names = new HashSet<>();
         ResultFrames frames = new ResultFrames(result.getColumns());
         for (int index = 0; index < columns.length; index++) {

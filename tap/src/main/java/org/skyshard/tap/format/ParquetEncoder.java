@@ -8,6 +8,7 @@ import java.util.List;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.api.ResultStatus;
 import org.skyshard.exchange.protocol.MeasuredRowGroup;
 import org.skyshard.planner.typing.AngleScale;
 import org.skyshard.storage.parquet.ParquetAssembler;
@@ -27,7 +28,10 @@ final class ParquetEncoder implements ResultEncoder {
     static ParquetAssembler createAssembler(QueryResult result, OutputStream output) throws IOException {
         ImmutableMap.Builder<String, String> metadata = ImmutableMap.<String, String>builder()
                 .put("skyshard.release", result.getRelease())
-                .put("skyshard.query_status", result.isOverflow() ? "OVERFLOW" : "OK");
+                .put("skyshard.query_status", ResultStatus.formatStatus(result));
+        if (result.getCompletedFraction().isPresent()) {
+            metadata.put("skyshard.completed_fraction", ResultStatus.formatCompletedFraction(result));
+        }
         if (result.getColumns().stream()
                 .anyMatch(column -> column.geometryType() != null
                         || !column.unit().isEmpty()

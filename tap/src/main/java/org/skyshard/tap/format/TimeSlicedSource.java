@@ -31,7 +31,8 @@ final class TimeSlicedSource implements BatchSource {
                         result.isOverflow(),
                         (firstRow, rowCount) -> new TimeSlicedSource(result, output, firstRow, rowCount),
                         () -> {})
-                .setByteCount(result.getByteCount());
+                .setByteCount(result.getByteCount())
+                .setCompletedFraction(result.getCompletedFraction());
     }
 
     @Override

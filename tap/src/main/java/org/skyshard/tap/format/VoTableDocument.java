@@ -7,6 +7,7 @@ import java.util.Map;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.ObsCore;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.api.ResultStatus;
 import org.skyshard.coordinator.tapschema.VoTableType;
 
 /** The parts of a VOTable around its rows, and the error document. */
@@ -24,6 +25,16 @@ public final class VoTableDocument {
         XmlText xml = openResource().addElement("INFO", "", "name", "QUERY_STATUS", "value", "OK");
         if (!result.getRelease().isEmpty()) {
             xml.addElement("INFO", "", "name", "RELEASE", "value", result.getRelease());
+        }
+        // DALI allows no other QUERY_STATUS.
+        if (result.getCompletedFraction().isPresent()) {
+            xml.addElement(
+                    "INFO",
+                    "Partial result: a preview over this share of the rows",
+                    "name",
+                    "COMPLETED_FRACTION",
+                    "value",
+                    ResultStatus.formatCompletedFraction(result));
         }
         return openTable(xml, result.getColumns(), outputColumns, Long.toString(result.getRowCount()))
                 .openElement("DATA")

@@ -9,25 +9,32 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.ResultPartList;
+import org.skyshard.common.client.TapHeaders;
 import org.skyshard.coordinator.api.JobPhase;
+import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.JobStatus;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.api.ResultStatus;
 import org.skyshard.coordinator.api.RowGroupSource;
+import org.skyshard.coordinator.api.TapParameters;
+import org.skyshard.coordinator.query.StreamedResult;
 import org.skyshard.tap.backend.TapBackend;
 import org.skyshard.tap.format.ResultFormat;
 import org.skyshard.tap.http.Access;
+import org.skyshard.tap.http.DisconnectMonitor;
 import org.skyshard.tap.http.HttpCall;
 import org.skyshard.tap.http.Router;
 import org.skyshard.tap.http.Routes;
 import org.skyshard.tap.link.LinkIssuer;
 import org.skyshard.tap.monitoring.QueryEvent;
 
-/** Serves a job's result: as TAP's single file, and as an extension in parts. A request's format overrides the job's. */
+/** Serves a job's result: as TAP's single file, and as extensions in parts and as a preview. A request's format overrides the job's. */
 public final class ResultRoutes implements Routes {
     private static final String RESULTS_PATTERN = "/tap/async/{id}/results";
 
@@ -38,8 +45,10 @@ public final class ResultRoutes implements Routes {
     private final TapBackend backend;
     private final ProtocolContext context;
     private final JobAccess jobs;
+    private final DisconnectMonitor disconnectMonitor;
 
-    public ResultRoutes(TapBackend backend, ProtocolContext context) {
+    public ResultRoutes(TapBackend backend, ProtocolContext context, DisconnectMonitor disconnectMonitor) {
+        this.disconnectMonitor = disconnectMonitor;
         this.backend = backend;
         this.context = context;
         jobs = new JobAccess(backend.getJobService());
@@ -53,6 +62,12 @@ public final class ResultRoutes implements Routes {
                 Access.USER,
                 call -> context.recorder()
                         .recordEvent(QueryEvent.Kind.DOWNLOAD, call, event -> sendResult(call, event)));
+        router.addRoute(
+                "GET",
+                "/tap/async/{id}/preview",
+                Access.USER,
+                call -> context.recorder()
+                        .recordEvent(QueryEvent.Kind.DOWNLOAD, call, event -> sendPreview(call, event)));
         router.addRoute("GET", RESULTS_PATTERN + "/parts", Access.USER, this::sendPartList);
         router.addRoute(
                 "GET",
@@ -67,6 +82,49 @@ public final class ResultRoutes implements Routes {
         ResultFormat format = selectFormat(
                 call, QueryParameters.parseParameters(job.parameters()).format());
         sendFile(call, event, job.id(), createFile(job, ResultPart.WHOLE_RESULT, format));
+    }
+
+    /** A job may complete at any time, so the preview of a completed job is its result. */
+    private void sendPreview(HttpCall call, QueryEvent event) throws IOException {
+        event.setJobId(call.getPathParameter("id"));
+        JobStatus job = jobs.completeOptions(jobs.getOwnJob(call));
+        String user = call.getUser().name();
+        context.quotas().beginSyncQuery(user);
+        try (QueryResult result = openPreview(call, job)) {
+            ResultFormat format = selectFormat(
+                    call, QueryParameters.parseParameters(job.parameters()).format());
+            call.setHeader("Cache-Control", "no-store");
+            call.setHeader(
+                    TapHeaders.COMPLETED_FRACTION,
+                    result.getCompletedFraction().isEmpty() ? "1.0" : ResultStatus.formatCompletedFraction(result));
+            event.setResult(result, context.resultSender().sendResult(call, result, format));
+        } finally {
+            context.quotas().endSyncQuery(user);
+        }
+    }
+
+    private QueryResult openPreview(HttpCall call, JobStatus job) throws IOException {
+        JobService service = backend.getJobService();
+        OptionalLong rowLimit = TapParameters.parseRowLimit(QueryParameters.selectParameters(call.getParameters()));
+        QueryResult result;
+        try {
+            result = disconnectMonitor.runWhileConnected(call, () -> service.openPreview(job.id()));
+        } catch (SkyshardException failure) {
+            if (service.getJob(job.id()).phase() != JobPhase.COMPLETED) {
+                throw failure;
+            }
+            result = openResult(job);
+        }
+        return rowLimit.orElse(Long.MAX_VALUE) >= result.getRowCount()
+                ? result
+                : new StreamedResult(
+                                result.getRelease(),
+                                result.getColumns(),
+                                rowLimit.getAsLong(),
+                                true,
+                                result::openRows,
+                                result::close)
+                        .setCompletedFraction(result.getCompletedFraction());
     }
 
     private void sendPart(HttpCall call, QueryEvent event) throws IOException {

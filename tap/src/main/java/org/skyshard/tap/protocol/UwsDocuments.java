@@ -104,7 +104,8 @@ final class UwsDocuments {
         if (progress != null) {
             xml.addElement("queuePosition", progress.queuePosition())
                     .addElement("completedUnitCount", progress.completedUnitCount())
-                    .addElement("plannedUnitCount", progress.plannedUnitCount());
+                    .addElement("plannedUnitCount", progress.plannedUnitCount())
+                    .addOptionalElement("waitReason", progress.waitReason());
         }
         xml.closeElement("uws:jobInfo");
     }

@@ -10,11 +10,11 @@
  * @typedef {{user: User, current_release: ?string, releases: string[], manifest_hashes: string[], problems: string[]}} Status
  * @typedef {{schemas: Schema[], examples: Example[], personal_tables_hash: string}} Catalog
  * @typedef {{queue_position: number, completed_unit_count: number, planned_unit_count: number,
- *   estimated_completion: ?string, completed_chunks: number[]}} Progress
+ *   estimated_completion: ?string, wait_reason: string, completed_chunks: number[]}} Progress
  * @typedef {{id: string, phase: string, query: string, abbreviated: boolean, release: string, creation_time: string, end_time: ?string,
  *   row_count: number, error: ?string, progress: ?Progress}} Job
  * @typedef {{name: string, unit: string, numeric: boolean}} Field
- * @typedef {{release: string, overflow: boolean, fields: Field[], rowCount: number,
+ * @typedef {{release: string, overflow: boolean, completedFraction: number, fields: Field[], rowCount: number,
  *   readCells: (rowIndex: number, firstColumn: number, endColumn: number) => (string | null)[]}} Result
  * @typedef {(columns: number[], signal: AbortSignal) => Promise<Result & {isSecondRun: boolean}>} SampleLoader
  */

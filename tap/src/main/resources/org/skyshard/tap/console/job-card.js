@@ -25,6 +25,7 @@ function describeJob({ phase, progress, row_count, creation_time, end_time }) {
 
 /** @type {(progress: Progress | null | undefined) => string} */
 export function describeProgress(progress) {
+  if (progress?.wait_reason) return `waiting: ${progress.wait_reason}`;
   if (!progress?.queue_position && !progress?.planned_unit_count) return "";
   const { queue_position, completed_unit_count, planned_unit_count, estimated_completion } = progress;
   const state = queue_position ? `position ${queue_position}` : `${Math.floor((100 * completed_unit_count) / planned_unit_count)}%`;
@@ -47,6 +48,20 @@ async function previewResult(job) {
   } catch (error) {
     if (!ownsPanel()) return;
     clearResult(`The result of job ${job.id} could not be read.`);
+    showError(error);
+  }
+}
+
+/** Shows the answer over the chunks that an unfinished job has completed. @type {(job: Job) => Promise<void>} */
+async function showPreview(job) {
+  const ownsPanel = claimResultPanel("Computing the preview…");
+  try {
+    const response = await sendRequest(`tap/async/${job.id}/preview?RESPONSEFORMAT=votable/b2&MAXREC=${MAX_PREVIEW_ROWS}`);
+    const result = await readResult(response);
+    if (ownsPanel()) showResult(result, `preview of job ${job.id}`, "only the first rows", null);
+  } catch (error) {
+    if (!ownsPanel()) return;
+    clearResult(`Job ${job.id} has no preview now.`);
     showError(error);
   }
 }
@@ -76,13 +91,14 @@ function createResultControls(job) {
 /** @type {(job: Job, onChange: () => void) => HTMLElement[]} */
 function createControls(job, onChange) {
   const path = `tap/async/${job.id}`;
+  const preview = createButton("Preview", () => showPreview(job));
   if (isActive(job)) {
-    return [createButton("Abort", () => sendRequest(`${path}/phase?PHASE=ABORT`, { method: "POST", redirect: "manual" }).then(onChange))];
+    return [createButton("Abort", () => sendRequest(`${path}/phase?PHASE=ABORT`, { method: "POST", redirect: "manual" }).then(onChange)), preview];
   }
   const deletion = createButton("Delete", async () => {
     if (confirm(`Delete job ${job.id} and its result?`)) await sendRequest(path, { method: "DELETE", redirect: "manual" }).then(onChange);
   });
-  return [...(job.phase === "COMPLETED" ? createResultControls(job) : []), deletion];
+  return [...(job.phase === "COMPLETED" ? createResultControls(job) : job.phase === "ABORTED" ? [preview] : []), deletion];
 }
 
 /**

@@ -67,9 +67,10 @@ export function clearError(prefix) {
  * @returns {void}
  */
 export function showResult(result, origin, overflowWarning, loadSample) {
-  const { fields, rowCount, readCells, release, overflow } = result;
+  const { fields, rowCount, readCells, release, overflow, completedFraction } = result;
   const shown = rowCount > MAX_TABLE_ROWS ? ` · the table shows ${MAX_TABLE_ROWS}` : "";
   clearResult(`${formatCount(rowCount, "row")}${release ? ` · release ${release}` : ""} · ${origin}${shown}`);
+  if (completedFraction < 1) status.append(createSpan("warning", ` · partial: over ${Math.floor(1000 * completedFraction) / 10}% of the rows`));
   if (overflow) status.append(createSpan("warning", ` · ${overflowWarning}`));
   const classNames = fields.map(field => (field.numeric ? "number" : ""));
   const header = fields.map((field, index) =>

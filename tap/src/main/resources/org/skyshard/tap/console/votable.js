@@ -100,6 +100,7 @@ export async function readResult(response) {
   return {
     release: response.headers.get("Skyshard-Release") ?? "",
     overflow: response.headers.has("Skyshard-Overflow"),
+    completedFraction: Number(response.headers.get("Skyshard-Completed-Fraction") ?? 1),
     fields: fields.map((field, index) => ({
       name: field.getAttribute("name") ?? "",
       unit: field.getAttribute("unit") ?? "",

@@ -103,6 +103,22 @@ class ConsoleTest {
     }
 
     @Test
+    void showsThePreviewOfARunningJobAsPartial() {
+        browser.typeText(
+                "#sql",
+                "SELECT SUM(SIN(o.ra * a.seeing * b.seeing * c.seeing)) AS total FROM dr1.object o, dr1.visit a, dr1.visit b, dr1.visit c");
+        browser.clickElement("#submit");
+        browser.waitForText(".job", "EXECUTING");
+        browser.clickElement(".job .preview");
+        browser.waitForText("#result-status", "partial: over 0% of the rows");
+        browser.waitForText("#table thead", "total");
+        browser.clickElement(".job .abort");
+        browser.clickElement(".job .delete");
+        browser.getConfirmation().accept();
+        browser.waitForText("#jobs", "No jobs yet");
+    }
+
+    @Test
     void keepsDraftsAndShowsEveryType() {
         String draft =
                 "SELECT CAST(NULL AS VARCHAR), '', 'é', TRUE, FALSE, 1::SMALLINT, -2::INTEGER, 0.1::REAL, 0.1 + 0.2,"

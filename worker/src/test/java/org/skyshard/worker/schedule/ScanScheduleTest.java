@@ -75,6 +75,40 @@ class ScanScheduleTest {
         assertThat(healthy.getFirst().executedChunks.toArray()).containsExactly(1);
     }
 
+    /** Consecutive chunk numbers are adjacent on the sky. The second scan begins in the middle of the first one's pass. */
+    @Test
+    void everyScanSamplesAllPartsOfTheSkyEvenly() {
+        int chunkCount = 12_000;
+        int regionCount = 12;
+        int workerCount = 10;
+        double passNanos = (double) chunkCount / workerCount * 1e7 * NANOS_PER_BYTE;
+        List<RoaringBitmap> previews = List.of(new RoaringBitmap(), new RoaringBitmap());
+        int[] owners = new Random(1).ints(chunkCount, 0, workerCount).toArray();
+        for (int index = 0; index < workerCount; index++) {
+            int owner = index;
+            SimulatedWorker worker = createWorker(simulation, chunkCount);
+            RoaringBitmap chunks = RoaringBitmap.bitmapOf(IntStream.range(0, chunkCount)
+                    .filter(chunk -> owners[chunk] == owner)
+                    .toArray());
+            for (int scan = 0; scan < previews.size(); scan++) {
+                RoaringBitmap preview = previews.get(scan);
+                simulation.runAfter(0.37 * scan * passNanos, () -> {
+                    Request request = worker.addRequest(KEY, createColumns(1, 1e7), chunks, 1e3);
+                    simulation.runAfter(0.05 * passNanos, () -> preview.or(request.executedChunks));
+                });
+            }
+        }
+        simulation.runUntilIdle();
+        for (RoaringBitmap preview : previews) {
+            assertThat(preview.getCardinality()).isBetween(chunkCount / 50, chunkCount / 10);
+            double meanCount = (double) preview.getCardinality() / regionCount;
+            for (long first = 0; first < chunkCount; first += chunkCount / regionCount) {
+                assertThat((double) preview.rangeCardinality(first, first + chunkCount / regionCount))
+                        .isBetween(0.7 * meanCount, 1.3 * meanCount);
+            }
+        }
+    }
+
     @Test
     void streamsAChunkLargerThanTheBuffersAtTheSpeedOfTheDisk() {
         SimulatedWorker worker = createWorker(simulation, 1);

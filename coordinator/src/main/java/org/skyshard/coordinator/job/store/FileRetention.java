@@ -41,6 +41,11 @@ public final class FileRetention {
     }
 
     public State classifyFile(String name, String workerId) {
+        return classifyFile(name, workerId, false);
+    }
+
+    /** With {@code retainsCheckpoint}, the last checkpoint outlasts the job's end; see {@link PreviewRetention}. */
+    public State classifyFile(String name, String workerId, boolean retainsCheckpoint) {
         boolean isPending = record.getPhase() == JobRecord.Phase.PENDING;
         boolean hasEnded = !isPending && !JobStore.isActive(record);
         FileReferenceMessage reference = referencesByName.get(name);
@@ -54,7 +59,7 @@ public final class FileRetention {
         long sequence = JobFiles.parseSequence(name);
         boolean isObsolete;
         if (kind.equals(JobFiles.CHECKPOINT_DIRECTORY)) {
-            isObsolete = hasEnded || isReplacedCheckpoint(sequence);
+            isObsolete = (hasEnded && !retainsCheckpoint) || isReplacedCheckpoint(sequence);
         } else if (kind.equals(JobFiles.UPLOAD_DIRECTORY)) {
             isObsolete = !isPending || WriteSequences.isClosed(record, sequence);
         } else if (kind.startsWith(JobFiles.RESULT_DIRECTORY_PREFIX)) {

@@ -10,8 +10,10 @@ import org.skyshard.exchange.protocol.JobStateServiceGrpc;
 public final class JobStateReporter extends JobStateServiceGrpc.JobStateServiceImplBase {
     private final MetadataStore metadata;
     private final JobStore store;
+    private final PreviewRetention previews;
 
-    public JobStateReporter(MetadataStore metadata, JobStore store) {
+    public JobStateReporter(MetadataStore metadata, JobStore store, PreviewRetention previews) {
+        this.previews = previews;
         this.metadata = metadata;
         this.store = store;
     }
@@ -23,7 +25,7 @@ public final class JobStateReporter extends JobStateServiceGrpc.JobStateServiceI
             return JobIdList.newBuilder()
                     .addAllIds(request.getIdsList().stream()
                             .filter(id -> store.findRecord(id)
-                                    .filter(JobStore::isActive)
+                                    .filter(record -> JobStore.isActive(record) || previews.retainsFiles(record))
                                     .isEmpty())
                             .toList())
                     .build();

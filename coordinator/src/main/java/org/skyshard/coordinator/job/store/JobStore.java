@@ -105,13 +105,16 @@ public final class JobStore {
 
     /** Returns what an active job has pinned. */
     public static PinnedVersions getPins(JobRecord record) {
-        return isActive(record)
-                ? new PinnedVersions(
-                        record.getRelease(),
-                        record.getManifestHash(),
-                        record.getCatalogHashesMap(),
-                        record.getResultJobIdsMap())
-                : PinnedVersions.NONE;
+        return isActive(record) ? getVersions(record) : PinnedVersions.NONE;
+    }
+
+    /** Returns the versions that the job reads or has read, which only an active job pins. */
+    public static PinnedVersions getVersions(JobRecord record) {
+        return new PinnedVersions(
+                record.getRelease(),
+                record.getManifestHash(),
+                record.getCatalogHashesMap(),
+                record.getResultJobIdsMap());
     }
 
     /** Makes later reads see every change that was acknowledged before this call. */
