@@ -119,7 +119,7 @@ public final class NodeSettings {
             ofSizes(1),
             COORDINATOR,
             "1m",
-            "The mean rate at which each worker's stored results are checksummed. The default covers 90 GB a day.");
+            "The least mean rate at which each worker's stored results are checksummed. The default covers 90 GB a day.");
     public static final Setting<Duration> JOB_SWEEP_INTERVAL = defineSetting(
             "job.sweep_interval",
             ofDurations("1ms"),
@@ -415,7 +415,7 @@ public final class NodeSettings {
     public static final Setting<Duration> SCRUB_PERIOD = defineSetting(
             "scrub.period",
             ofDurations("1ms"),
-            WORKER,
+            BOTH,
             "14d",
             "The longest time from the end of one pass to the end of the next. The rate rises to keep it.");
     public static final Setting<Long> STORAGE_DIRECTORY_CACHE = defineSetting(

@@ -105,6 +105,10 @@ final class JobSweeper {
         return index.listJobsOfHolder(holderId);
     }
 
+    long estimateHolderBytes(String holderId) {
+        return index.estimateHolderBytes(holderId);
+    }
+
     /** Call this before the first sweep. */
     Subscription watchJobs() {
         Subscription reads = repairer.watchReads();

@@ -138,6 +138,8 @@ public final class JobSystem implements AutoCloseable {
                 storage,
                 counters,
                 sweeper::listJobsOfHolder,
+                holderId -> ResultScrubber.computePeriodRate(
+                        sweeper.estimateHolderBytes(holderId), settings.getValue(NodeSettings.SCRUB_PERIOD)),
                 Math.max(1, settings.getValue(NodeSettings.JOB_SCRUB_BYTES_PER_SECOND)));
         this.scrubbing = new BackgroundTask(
                 "result scrub", Comparators.max(verificationInterval, MINIMUM_SCRUB_INTERVAL), scrubber::startPasses);

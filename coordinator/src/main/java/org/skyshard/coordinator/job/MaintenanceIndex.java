@@ -53,6 +53,10 @@ final class MaintenanceIndex {
         long destructionMillis;
         int filesHash;
         int fileCount;
+
+        /** The mean size of the job's replicas on one holder, with the scrub's minimum for each file. */
+        long holderBytes;
+
         List<String> holderIds = List.of();
 
         /** The holders of the files that are not known to be lost. */
@@ -94,6 +98,14 @@ final class MaintenanceIndex {
     /** Returns the jobs that have a file on {@code holderId}. */
     List<String> listJobsOfHolder(String holderId) {
         return listJobs(entry -> entry.holderIds.contains(holderId));
+    }
+
+    /** Estimates the size of the replicas on {@code holderId}. */
+    synchronized long estimateHolderBytes(String holderId) {
+        return entries.values().stream()
+                .filter(entry -> entry.holderIds.contains(holderId))
+                .mapToLong(entry -> entry.holderBytes)
+                .sum();
     }
 
     List<String> listLostJobs() {
@@ -146,6 +158,11 @@ final class MaintenanceIndex {
                 .distinct()
                 .map(workerIds::intern)
                 .toList());
+        entry.holderBytes = files.stream()
+                        .mapToLong(file -> Math.max(ResultScrubber.MINIMUM_FILE_BYTES, file.getSizeBytes())
+                                * file.getHolderIdsCount())
+                        .sum()
+                / Math.max(1, holderIds.size());
         if (!holderIds.equals(entry.holderIds) || files.hashCode() != entry.filesHash) {
             entry.holderIds = holderIds;
             entry.filesHash = files.hashCode();

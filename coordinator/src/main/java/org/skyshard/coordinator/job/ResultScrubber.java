@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -31,7 +32,7 @@ final class ResultScrubber implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ResultScrubber.class);
 
     /** A smaller file counts as this size, which limits the disk operations and metadata reads too. */
-    private static final long MINIMUM_FILE_BYTES = 128 << 10;
+    static final long MINIMUM_FILE_BYTES = 128 << 10;
 
     /** A disk that has damaged one file has often damaged others, so they are verified at this multiple of the rate. */
     private static final int ACCELERATION_FACTOR = 16;
@@ -46,6 +47,7 @@ final class ResultScrubber implements AutoCloseable {
     private final JobStorage storage;
     private final Counters counters;
     private final Function<String, List<String>> jobIdsByHolder;
+    private final ToDoubleFunction<String> periodRatesByHolder;
     private final long workerBytesPerSecond;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Semaphore listingPermits = new Semaphore(CONCURRENT_LISTING_COUNT, true);
@@ -62,11 +64,18 @@ final class ResultScrubber implements AutoCloseable {
             JobStorage storage,
             Counters counters,
             Function<String, List<String>> jobIdsByHolder,
+            ToDoubleFunction<String> periodRatesByHolder,
             long workerBytesPerSecond) {
+        this.periodRatesByHolder = periodRatesByHolder;
         this.storage = storage;
         this.counters = counters;
         this.jobIdsByHolder = jobIdsByHolder;
         this.workerBytesPerSecond = workerBytesPerSecond;
+    }
+
+    /** Returns the bytes per second that read {@code byteCount} in half of the period, since the size is an estimate and a restart repeats a pass. */
+    static double computePeriodRate(long byteCount, Duration period) {
+        return 2e3 * (double) byteCount / (double) period.toMillis();
     }
 
     /** Starts a pass for each live worker that has none running. */
@@ -98,11 +107,13 @@ final class ResultScrubber implements AutoCloseable {
     private final class Pass {
         private final String holderId;
         private final boolean followsDamage;
+        private final double periodRate;
         private boolean hasNewDamage;
 
         Pass(String holderId, boolean followsDamage) {
             this.holderId = holderId;
             this.followsDamage = followsDamage;
+            periodRate = periodRatesByHolder.applyAsDouble(holderId);
         }
 
         /** Returns whether it found new damage. The order is random, so that restarts exclude no job. */
@@ -168,7 +179,8 @@ final class ResultScrubber implements AutoCloseable {
             double bytesPerSecond = (double) workerBytesPerSecond
                     * (followsDamage || hasNewDamage ? ACCELERATION_FACTOR : 1)
                     / Math.max(1, storage.membership().getCoordinators().size());
-            return Duration.ofNanos((long) (1e9 * Math.max(MINIMUM_FILE_BYTES, file.sizeBytes()) / bytesPerSecond));
+            return Duration.ofNanos((long)
+                    (1e9 * Math.max(MINIMUM_FILE_BYTES, file.sizeBytes()) / Math.max(bytesPerSecond, periodRate)));
         }
     }
 }
