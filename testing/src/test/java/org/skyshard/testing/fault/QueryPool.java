@@ -70,10 +70,21 @@ final class QueryPool {
                             + key + " AS k FROM @detection WHERE detector <> #) AS t GROUP BY k) AS g")
             .toList();
 
+    /** These keep rows for later stages, use prefilters, search nearest rows, or count pairs by sorting. */
+    private static final List<String> ADAPTIVE_TEMPLATES = List.of(
+            "WITH s AS (SELECT detection_id, mjd FROM @detection WHERE MOD(detection_id + #, 7) = 0) SELECT COUNT(*), SUM(detection_id) FROM s WHERE mjd > (SELECT PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY mjd) FROM s)",
+            "WITH s AS (SELECT object_id, COUNT(*) AS n FROM @detection WHERE detector > # GROUP BY object_id) SELECT d.detection_id FROM @detection AS d JOIN s ON s.object_id = d.object_id WHERE s.n = (SELECT MAX(n) FROM s)",
+            "SELECT detection_id, RANK() OVER (ORDER BY x) FROM @detection WHERE MOD(detection_id + #, 13) = 0",
+            "SELECT detection_id, x, y, psf_flux, ra, dec FROM @detection WHERE visit_id IN (SELECT visit_id FROM @visit WHERE MOD(visit_id + #, 499) = 0)",
+            "SELECT d.detection_id, d.mjd, d.x, d.y, d.psf_flux FROM @object AS o JOIN @detection AS d ON d.object_id = o.object_id WHERE MOD(o.object_id + #, 499) = 0",
+            "SELECT i, j FROM (SELECT a.object_id AS i, b.object_id AS j, ROW_NUMBER() OVER (PARTITION BY a.object_id ORDER BY DISTANCE(POINT(a.ra, a.dec), POINT(b.ra, b.dec))) AS n FROM @object AS a, @object AS b WHERE MOD(a.object_id + #, 50) = 0) AS t WHERE n <= 3",
+            "SELECT a.object_class, COUNT(*) FROM @object AS a JOIN @object AS b ON a.dec < b.dec WHERE a.ra > # GROUP BY a.object_class");
+
     enum TemplateSet {
         STANDARD,
         WIDE,
-        NONDETERMINISTIC
+        NONDETERMINISTIC,
+        ADAPTIVE
     }
 
     private QueryPool() {}
@@ -157,6 +168,7 @@ final class QueryPool {
                     case STANDARD -> SCAN_TEMPLATES.stream();
                     case WIDE -> WIDE_TEMPLATES.stream();
                     case NONDETERMINISTIC -> NONDETERMINISTIC_TEMPLATES.stream();
+                    case ADAPTIVE -> ADAPTIVE_TEMPLATES.stream();
                 })
                 .toList();
     }
