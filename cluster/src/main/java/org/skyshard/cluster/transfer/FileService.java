@@ -407,8 +407,14 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase imple
         @Override
         public void onError(Throwable failure) {
             failed = true;
-            if (file != null) {
-                file.close();
+            try {
+                if (file != null) {
+                    file.close();
+                }
+            } catch (SkyshardException closeFailure) {
+                // A disk that fails a write often fails the deletion too. The sender needs the write's error code to
+                // use another worker.
+                failure.addSuppressed(closeFailure);
             }
         }
 

@@ -3,22 +3,33 @@ package org.skyshard.cluster.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.MoreCollectors;
+import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.cluster.concurrent.Concurrency;
+import org.skyshard.cluster.file.FileBlocks;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.proto.FileBlock;
+import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.cluster.proto.ReadFileRequest;
 import org.skyshard.cluster.rpc.BlockService;
+import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.common.ErrorCode;
 
 class FileServiceTest {
     private static final Duration DISK_TIMEOUT = Duration.ofMillis(1);
@@ -63,6 +74,45 @@ class FileServiceTest {
         }
         var _ = store.writeFile(hungFile.name(), new byte[10]);
         assertThat(countSentBytes(service, hungFile, verifiesContent)).isEqualTo(10);
+    }
+
+    /** A directory with an entry takes the place of the temporary file, so that its deletion fails as on a failed disk. */
+    @Test
+    void reportsTheErrorOfAWriteWhoseCleanupFailsToo(@TempDir Path directory) throws IOException {
+        FileService service = new FileService(
+                new LocalFileStore(directory, 0), null, Duration.ZERO, DISK_TIMEOUT, () -> false, _ -> {});
+        AtomicReference<Throwable> reportedFailure = new AtomicReference<>();
+        StreamObserver<FileBlock> receiver = service.putFile(new StreamObserver<>() {
+            @Override
+            public void onNext(FileReferenceMessage file) {}
+
+            @Override
+            public void onError(Throwable failure) {
+                reportedFailure.set(failure);
+            }
+
+            @Override
+            public void onCompleted() {}
+        });
+        FileBlock block = FileBlocks.wrapBytes(new byte[10], 0, 10);
+        List<Path> earlierFiles = listFiles(directory);
+        receiver.onNext(block.toBuilder().setName("jobs/1/result/part").build());
+        Path temporaryFile = listFiles(directory).stream()
+                .filter(file -> !earlierFiles.contains(file))
+                .collect(MoreCollectors.onlyElement());
+        Files.delete(temporaryFile);
+        Files.createDirectories(temporaryFile.resolve("entry"));
+
+        receiver.onNext(block.toBuilder().setChecksum(~block.getChecksum()).build());
+
+        assertThat(RpcErrors.toSkyshardException(reportedFailure.get()).getCode())
+                .isEqualTo(ErrorCode.CORRUPT_DATA);
+    }
+
+    private static List<Path> listFiles(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            return paths.filter(Files::isRegularFile).toList();
+        }
     }
 
     private static int countSentBytes(FileService service, FileInfo file, boolean verifiesContent) throws IOException {
