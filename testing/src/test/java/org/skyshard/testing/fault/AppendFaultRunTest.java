@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A fault run with {@code --append --omit-keys}, which needs no root and fits two cores. It does not check latency. */
@@ -16,7 +17,8 @@ class AppendFaultRunTest {
             new FaultInjector.Step(Fault.Kind.STALE_FILES, List.of("worker-0"), SHORT),
             new FaultInjector.Step(Fault.Kind.SWAPPED_FILES, List.of("worker-3"), SHORT));
 
-    @TempDir
+    /** The record and the logs are the only evidence of a violation. */
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
     @Test

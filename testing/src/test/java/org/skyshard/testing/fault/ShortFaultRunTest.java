@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A fault run that needs no root and fits two cores. It does not check latency. */
@@ -19,7 +20,8 @@ class ShortFaultRunTest {
             new FaultInjector.Step(Fault.Kind.OLD_DISK, List.of("worker-3"), SHORT),
             new FaultInjector.Step(Fault.Kind.CLUSTER_RESTART, List.of(), SHORT));
 
-    @TempDir
+    /** The record and the logs are the only evidence of a violation. */
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
     @Test
