@@ -44,7 +44,7 @@ The only new one is `DiskBalancer`. It deletes an original after `repair.deletio
 Deleting at the rename, as a replacement does, would fail the reads that have already resolved the path.
 
 ## Left
-- An append or a value-added catalog is not checked at its start, since its placement is inherited; it names the full disk later.
+- An append or a value-added catalog is checked only against the total space, since its rows may fall on few workers; it names a single full disk later.
 - Releases of a few chunks do not move to an added worker. New ones prefer it.
 - The planners of several releases each see all of a worker's free space. The worker enforces the reserve, and its moves are planned again once it has no space or stalls.
 - A pass over results starts again after a restart. Only the scrub of releases keeps its position.

@@ -385,10 +385,14 @@ final class LoadJob {
 
     private void runAttempt(String directory, LoadSettings settings, PhaseRunner runner) {
         runner.setDemandCheck(demand -> {
-            // An inherited placement treats a full worker as down, or names it once it is full.
-            if (checksSpace && source.findInheritedPlacement() == null) {
+            if (checksSpace) {
                 checksSpace = false;
-                runner.measureSpace().checkDemand(name, demand);
+                // An inherited placement can need more of some workers, which the load names once they are full.
+                Placement inherited = source.findInheritedPlacement();
+                runner.measureSpace()
+                        .checkDemand(
+                                name,
+                                inherited == null ? demand : demand.withReplicationFactor(inherited.getReplicaCount()));
             }
         });
         ReleaseSource.WrittenRelease written = source.writeRelease(directory, settings, runner);

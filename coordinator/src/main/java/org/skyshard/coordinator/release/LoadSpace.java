@@ -21,7 +21,11 @@ final class LoadSpace {
      * @param expectedBytes an estimate for one replica without compression
      * @param hasTemporaryCopy whether the workers keep a further copy of the rows until the release is staged
      */
-    record Demand(double minimumBytes, double expectedBytes, boolean hasTemporaryCopy, int replicationFactor) {}
+    record Demand(double minimumBytes, double expectedBytes, boolean hasTemporaryCopy, int replicationFactor) {
+        Demand withReplicationFactor(int newFactor) {
+            return new Demand(minimumBytes, expectedBytes, hasTemporaryCopy, newFactor);
+        }
+    }
 
     /** Stored rows, with their overlap and row copies, hardly ever exceed their estimate by more than this factor. */
     static final double MAXIMUM_EXPANSION = 1.5;

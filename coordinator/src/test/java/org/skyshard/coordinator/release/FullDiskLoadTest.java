@@ -65,6 +65,25 @@ class FullDiskLoadTest {
     }
 
     @Test
+    void refusesAnAppendThatCannotFitAndKeepsItsBase() throws IOException {
+        try (LoadCluster cluster = new LoadCluster(directory)) {
+            cluster.getReleases().startLoad(createRequest(3));
+            cluster.readRelease("dr1");
+            restartWorker(cluster, "worker-1", FULL_DISK);
+            Files.writeString(directory.resolve("night.csv"), "id,ra,dec\n5000,100,20\n5001,300,-20\n");
+            Path manifest = Files.writeString(
+                    directory.resolve("dr2.yaml"),
+                    "release: dr2\nbase: dr1\ntables: [{name: object, mode: append, files: night.csv}]");
+
+            cluster.getReleases().startLoad(new LoadRequest(manifest.toString(), new LoadOptions(3, null, null)));
+
+            assertThat(cluster.waitForLoad("dr2").message()).contains("release dr2 does not fit: worker worker-1");
+            assertThat(cluster.getCoordinator().getReleaseCatalog().verifyRelease("dr1"))
+                    .isEmpty();
+        }
+    }
+
+    @Test
     void placesALoadAroundAFullWorkerAndByWeight() throws IOException {
         try (LoadCluster cluster = new LoadCluster(directory)) {
             restartWorker(cluster, "worker-0", FULL_DISK);
