@@ -12,6 +12,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.ZipEntry;
@@ -25,11 +26,14 @@ import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.cli.release.ReleaseExporter;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.metadata.MemberStorage;
+import org.skyshard.cluster.release.ReleaseState;
+import org.skyshard.cluster.release.ReleaseStatus;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.common.client.TapResult;
 import org.skyshard.coordinator.release.LoadRequest;
 import org.skyshard.coordinator.release.ReleaseContents;
+import org.skyshard.coordinator.release.RestoreRequest;
 
 /**
  * Starts a cluster on the workers' files and the metadata backup or directory of a released commit. The archives come from {@code
@@ -81,6 +85,9 @@ class UpgradeTest {
             }
             if (restoresBackup) {
                 verifyDerivedReleases(client, expected, directory.resolve("export"));
+            } else {
+                verifyRestore(
+                        client, expected, directory.resolve("archive").toUri().toString());
             }
         }
     }
@@ -107,6 +114,23 @@ class UpgradeTest {
                     .release());
             verifyQueries(client, Maps.filterKeys(expected.queries(), query -> !query.contains("TAP_SCHEMA")));
         }
+    }
+
+    /** Archives, drops and restores all stored releases and catalogs. */
+    private static void verifyRestore(TapClient client, Expected expected, String url) throws IOException {
+        ReleaseClient releases = new ReleaseClient(client);
+        List<ReleaseStatus> stored = releases.listReleases().stream()
+                .sorted(Comparator.comparing(ReleaseStatus::external).thenComparing(ReleaseStatus::current))
+                .toList();
+        stored.forEach(release -> releases.archiveRelease(release.name(), url, _ -> {}));
+        assertThat(stored.reversed()).allMatch(release -> releases.dropRelease(release.name()));
+        releases.listArchivedReleases(url, List.of())
+                .forEach(release -> releases.restoreRelease(
+                        new RestoreRequest(url, release.name(), release.originHash(), null), _ -> {}));
+        stored.stream()
+                .filter(release -> release.state() == ReleaseState.PUBLISHED)
+                .forEach(release -> releases.publishRelease(release.name()));
+        verifyQueries(client, expected.queries());
     }
 
     private static void verifyJob(TapClient client, StoredJob job) throws Exception {

@@ -121,13 +121,19 @@ public final class ArchiveCatalog {
             if (failure.getCode() != ErrorCode.CORRUPT_DATA) {
                 throw failure;
             }
-            writeBytes(MANIFEST_DIRECTORY + "/" + manifest.getHash(), manifest.toBytes());
-            var _ = readManifestBytes(manifest.getHash());
+            // A manifest of another version of Skyshard may be serialized with other bytes than those of its hash.
+            byte[] manifestData = manifest.getEntry().toBuilder()
+                    .setOriginHash(manifest.getOriginHash())
+                    .build()
+                    .toByteArray();
+            String manifestHash = Hashing.sha256().hashBytes(manifestData).toString();
+            writeBytes(MANIFEST_DIRECTORY + "/" + manifestHash, manifestData);
+            var _ = readManifestBytes(manifestHash);
             descriptor = ArchiveDescriptor.newBuilder()
                     .setFormatVersion(FORMAT_VERSION)
                     .setName(release.getName())
                     .setOriginHash(manifest.getOriginHash())
-                    .setManifestHash(manifest.getHash())
+                    .setManifestHash(manifestHash)
                     .setStagedAtMillis(release.getStagedAtMillis())
                     .setExternal(release.getExternal());
         }
