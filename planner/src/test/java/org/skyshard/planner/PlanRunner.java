@@ -291,6 +291,7 @@ public class PlanRunner implements FragmentContext {
         try {
             Path path = Files.createTempFile("skyshard", ".spill");
             Files.delete(path);
+            path.toFile().deleteOnExit();
             return path;
         } catch (IOException e) {
             throw new UncheckedIOException(e);

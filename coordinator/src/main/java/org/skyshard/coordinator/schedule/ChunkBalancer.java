@@ -26,6 +26,9 @@ final class ChunkBalancer {
 
     private static final double MINIMUM_LATE_SHARE = 0.05;
 
+    /** A task is late only after the typical time of this many chunks. Two workers would otherwise pass a chunk to and fro. */
+    private static final int MINIMUM_LATE_CHUNK_COUNT = 3;
+
     /** The tasks of a stage that one worker has finished. */
     private record Pace(long busyNanos, int chunkCount) {
         long getNanosPerChunk() {
@@ -39,6 +42,7 @@ final class ChunkBalancer {
 
     private static final class StageState {
         final Map<String, Pace> pacesByWorker = new HashMap<>();
+        Pace totalPace = new Pace(0, 0);
         boolean hasIdleWorker;
         boolean isHalfFinished;
         long halfFinishedNanos;
@@ -66,8 +70,9 @@ final class ChunkBalancer {
             return;
         }
         StageState state = states.computeIfAbsent(stage, _ -> new StageState());
-        state.pacesByWorker.merge(
-                task.getNodeId(), new Pace(task.eventNanos - task.startNanos, task.producedUnitCount), Pace::add);
+        Pace pace = new Pace(task.eventNanos - task.startNanos, task.producedUnitCount);
+        state.pacesByWorker.merge(task.getNodeId(), pace, Pace::add);
+        state.totalPace = state.totalPace.add(pace);
         state.hasIdleWorker |= event.getBacklogNanos() == 0;
         if (!state.isHalfFinished && state.pacesByWorker.size() >= stage.countBusyNodes()) {
             state.isHalfFinished = true;
@@ -134,6 +139,7 @@ final class ChunkBalancer {
         String passKey = query.getSource(stage).passKey();
         List<Task> lateTasks = stage.tasks.stream()
                 .filter(task -> !task.hedged
+                        && nanos - task.startNanos >= MINIMUM_LATE_CHUNK_COUNT * state.totalPace.getNanosPerChunk()
                         && nanos - task.nextOfferNanos >= 0
                         && offers.isOfferDue(passKey, task.getNodeId(), nanos))
                 .sorted(Comparator.comparingInt(task -> -task.remainingUnits.getCardinality()))

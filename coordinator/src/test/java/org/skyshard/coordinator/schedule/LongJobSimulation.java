@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
@@ -68,6 +69,9 @@ final class LongJobSimulation {
 
     /** Sees each request before its worker does. */
     BiConsumer<String, TaskRequest> requestListener = (_, _) -> {};
+
+    /** Sees the worker of each transfer offer. */
+    Consumer<String> offerListener = _ -> {};
 
     private final QueryPlan plan;
     private final Random random;
@@ -214,6 +218,7 @@ final class LongJobSimulation {
 
         @Override
         public void offerTransfer(String workerId, TransferOffer offer) {
+            offerListener.accept(workerId);
             workers.get(workerId).transferChunks(offer);
         }
 

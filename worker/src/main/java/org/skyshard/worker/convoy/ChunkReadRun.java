@@ -91,8 +91,7 @@ final class ChunkReadRun {
     private ChunkDemand describeDemand(int index) {
         ScanTask task = attachedScans.get(index).getTask();
         int chunkId = task.numbers.getId(chunkNumber);
-        // The first replicas have equal bytes, so only they can all cache the same columns.
-        boolean fillsCache = isCachedConvoy || !task.foreignChunks.contains(chunkId);
+        boolean fillsCache = isCachedConvoy || task.fitsCache(chunkId);
         return new ChunkDemand(
                 task.reader.manifest(), chunkId, task.reader.sliceTable(), demands.get(index), fillsCache);
     }

@@ -21,6 +21,7 @@ final class ScanTask {
     private static final long MINIMUM_RESULT_PARTIAL_BYTES = 8 << 20;
     private static final long MAXIMUM_PARTIAL_BYTES = 128 << 20;
 
+    private static final double CACHED_FOREIGN_SHARE = 0.12;
     private static final int MINIMUM_WIDE_COLUMN_COUNT = 128;
     private static final AtomicInteger UNSHARED_TIER = new AtomicInteger();
 
@@ -100,6 +101,12 @@ final class ScanTask {
                 expensive ? running.getRequest().getUser() : "",
                 shared && sharing ? 0 : UNSHARED_TIER.decrementAndGet() | Integer.MIN_VALUE,
                 running.getRequest().getRegional() ? ConvoyKey.Kind.REGIONAL : ConvoyKey.Kind.MAIN);
+    }
+
+    /** The selected columns fit the cache for the worker's first replicas, and for a few other chunks that it owns beside those. */
+    boolean fitsCache(int chunkId) {
+        return !foreignChunks.contains(chunkId)
+                || foreignChunks.rank(chunkId) <= CACHED_FOREIGN_SHARE * (chunkCount - foreignChunks.getCardinality());
     }
 
     RoaringBitmap getChunkNumbers() {

@@ -20,7 +20,7 @@ public record ChunkTransfers(Map<String, RoaringBitmap> chunksByPeer, boolean la
 
     private static final long TRANSFER_NANOS_PER_SCAN = TimeUnit.MILLISECONDS.toNanos(6);
 
-    /** A peer first finishes the chunk read that it has begun. */
+    /** A worker first finishes the chunk read that it has begun. */
     private static final double OPEN_CHUNK_SHARE = 0.5;
 
     /** A shorter lag may be a pause. A transfer for many scans lasts anyway, since repeating it would cost more than a wrong one. */
@@ -64,7 +64,8 @@ public record ChunkTransfers(Map<String, RoaringBitmap> chunksByPeer, boolean la
         Map<String, RoaringBitmap> chunksByPeer = new LinkedHashMap<>();
         boolean movesOwnChunk = false;
         while (!slots.isEmpty()
-                && slots.element().finishNanos < (openCount + pending.getCardinality()) * nanosPerChunk) {
+                && slots.element().finishNanos
+                        < (OPEN_CHUNK_SHARE * openCount + pending.getCardinality()) * nanosPerChunk) {
             Slot slot = slots.remove();
             RoaringBitmap candidates = RoaringBitmap.and(pending, slot.peer.chunks);
             if (!candidates.isEmpty()) {

@@ -1,13 +1,12 @@
 package org.skyshard.worker.schedule;
 
-import com.google.common.collect.Sets;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
 import org.skyshard.storage.scan.ColumnCost;
 
 /** The columns of several requests, and the time that the disk takes to read them in an average chunk. */
 final class ColumnUnion {
-    private final Set<ColumnCost> columns = Sets.newIdentityHashSet();
+    private final IdentityHashMap<ColumnCost, Integer> requestCounts = new IdentityHashMap<>();
     private final DiskModel disk;
     private double diskNanos;
 
@@ -18,24 +17,32 @@ final class ColumnUnion {
 
     void addRequest(ScanRequest request) {
         for (ColumnCost column : request.columns) {
-            diskNanos += columns.add(column) ? disk.estimateNanos(column) : 0;
+            diskNanos += requestCounts.merge(column, 1, Integer::sum) == 1 ? disk.estimateNanos(column) : 0;
+        }
+    }
+
+    void removeRequest(ScanRequest request) {
+        for (ColumnCost column : request.columns) {
+            if (requestCounts.merge(column, -1, Integer::sum) == 0) {
+                requestCounts.remove(column);
+                diskNanos -= disk.estimateNanos(column);
+            }
         }
     }
 
     int getColumnCount() {
-        return columns.size();
+        return requestCounts.size();
     }
 
     double getDiskNanos() {
         return diskNanos;
     }
 
-    /** Returns what {@link #getDiskNanos} would be with the request. */
-    double estimateDiskNanos(ScanRequest request) {
-        double nanos = diskNanos;
-        for (ColumnCost column : request.columns) {
-            nanos += columns.contains(column) ? 0 : disk.estimateNanos(column);
-        }
-        return nanos;
+    /** Returns the part of {@link #getDiskNanos} for the columns that {@code other} has too. */
+    double estimateCommonDiskNanos(ColumnUnion other) {
+        return requestCounts.keySet().stream()
+                .filter(other.requestCounts::containsKey)
+                .mapToDouble(disk::estimateNanos)
+                .sum();
     }
 }

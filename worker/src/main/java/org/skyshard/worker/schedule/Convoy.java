@@ -43,6 +43,8 @@ final class Convoy {
     boolean smallReads = true;
     /** Processor time divided by the weight. The convoy with the least runs next. */
     double virtualNanos;
+    /** The disk's time for the pending chunks of the last chunk read's scans, as of its start. */
+    double passDiskNanos;
     /** Whether the requests or their chunks have changed since the last search for narrow ones. */
     boolean changed;
 
@@ -103,20 +105,25 @@ final class Convoy {
      * chunk goes first, once the requests of all its scans have had the time to arrive.
      */
     ScheduledChunkRead beginChunkRead(DiskModel disk, long nanos) {
+        // Waiting longer would cost more than a repeated read.
+        double delayNanos = Math.min(TRANSFER_NANOS, nanosPerChunkRead);
         int chunk = Collections.min(
                         requests,
-                        Comparator.comparing((ScanRequest request) -> nanos - request.arrivalNanos < TRANSFER_NANOS)
+                        Comparator.comparing((ScanRequest request) -> nanos - request.arrivalNanos < delayNanos)
                                 .thenComparingLong(request -> request.startNanos - nanos))
                 .findNextChunk();
         List<ScanRequest> attachedScans = new ArrayList<>();
+        int passChunkCount = 0;
         for (ScanRequest request : requests) {
             if (request.pendingChunks.checkedRemove(chunk)) {
                 attachedScans.add(request);
+                passChunkCount = Math.max(passChunkCount, 1 + request.getPendingChunkCount());
             }
         }
         requests.removeIf(request -> !request.hasPendingChunks());
         changed = true;
         openChunkReads.add(new ScheduledChunkRead(this, chunk, attachedScans, new ColumnUnion(disk, attachedScans)));
+        passDiskNanos = passChunkCount * openChunkReads.getLast().diskNanos;
         return openChunkReads.getLast();
     }
 

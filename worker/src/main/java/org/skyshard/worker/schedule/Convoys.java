@@ -14,11 +14,11 @@ import org.skyshard.worker.schedule.ConvoyKey.Kind;
 public final class Convoys {
     private static final int MAXIMUM_TIER = 2;
 
-    /** The disk weight of a convoy of n scans is n to this power: one scan beside 80 gets a quarter of the disk. */
+    /** The disk weight of a convoy of n scans is n to this power, if all passes are equally long. */
     private static final double DISK_WEIGHT_EXPONENT = 0.25;
 
-    /** The scans of all other kinds than MAIN read little, so serving them first costs the others little. */
-    private static final double SHORT_CONVOY_FACTOR = 4;
+    /** A pass that is r times shorter than the longest has the square root of r times the weight, up to this factor. */
+    private static final double MAXIMUM_SHORT_PASS_FACTOR = 4;
 
     private final Map<ConvoyKey, Convoy> convoys = new LinkedHashMap<>();
     private final int threadCount;
@@ -103,10 +103,15 @@ public final class Convoys {
 
     /** The unshared convoys divide the weight of one convoy with as many scans. */
     double computeDiskWeight(Convoy convoy) {
-        return convoy.key.isUnshared()
-                ? Math.pow(unsharedConvoyCount, DISK_WEIGHT_EXPONENT - 1)
-                : Math.pow(convoy.countScans(), DISK_WEIGHT_EXPONENT)
-                        * (convoy.key.kind() == Kind.MAIN ? 1 : SHORT_CONVOY_FACTOR);
+        if (convoy.key.isUnshared()) {
+            return Math.pow(unsharedConvoyCount, DISK_WEIGHT_EXPONENT - 1);
+        }
+        double longestPassNanos = 0;
+        for (Convoy other : convoys.values()) {
+            longestPassNanos = Math.max(longestPassNanos, other.passDiskNanos);
+        }
+        return Math.pow(convoy.countScans(), DISK_WEIGHT_EXPONENT)
+                * Math.min(MAXIMUM_SHORT_PASS_FACTOR, Math.sqrt((1 + longestPassNanos) / (1 + convoy.passDiskNanos)));
     }
 
     void removeIfUnused(Convoy convoy) {
@@ -116,7 +121,7 @@ public final class Convoys {
         }
     }
 
-    /** Moves the narrow requests out of the main convoys that have changed. */
+    /** Moves requests between the main convoys that have changed and their narrow ones. */
     void splitOffNarrowRequests() {
         List<Convoy> changed = new ArrayList<>();
         for (Convoy convoy : convoys.values()) {
@@ -129,12 +134,13 @@ public final class Convoys {
             }
         }
         for (Convoy convoy : changed) {
-            convoy.changed = false;
             Convoy narrow = convoys.get(convoy.key.withKind(Kind.NARROW));
             for (ScanRequest request :
-                    NarrowRequests.selectRequests(convoy, narrow == null ? List.of() : narrow.requests, disk)) {
-                moveRequest(request, convoy.key.withKind(request.isMostlyCached() ? Kind.CACHED : Kind.NARROW));
+                    NarrowRequests.listMovingRequests(convoy, narrow == null ? List.of() : narrow.requests, disk)) {
+                Kind kind = request.key.kind() == Kind.NARROW ? Kind.MAIN : Kind.NARROW;
+                moveRequest(request, convoy.key.withKind(request.isMostlyCached() ? Kind.CACHED : kind));
             }
+            convoy.changed = false;
         }
     }
 

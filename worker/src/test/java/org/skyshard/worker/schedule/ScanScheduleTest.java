@@ -284,8 +284,21 @@ class ScanScheduleTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void givesALoneScanOfAnotherTableAQuarterOfTheDiskBesideEightyScans(boolean expensive) {
+    @CsvSource({"false, 5, 1.5, 2.5", "true, 5, 1.5, 2.5", "false, 40, 2.0, 4.5"})
+    void givesALoneScanOfAnotherTableAShareOfTheDiskBesideEightyScans(
+            boolean expensive, int columnCount, double minimumSlowdown, double maximumSlowdown) {
+        ConvoyKey otherKey = new ConvoyKey("catalog", "source", false, false, expensive, 0);
+        assertThat(measureSlowdownBesideEightyScans(otherKey, createColumns(columnCount, 3e6)))
+                .isBetween(minimumSlowdown, maximumSlowdown);
+    }
+
+    @Test
+    void runsAScanOfAColumnThatNoOtherScanReadsAheadOfThePass() {
+        assertThat(measureSlowdownBesideEightyScans(KEY, List.of(new Column("unused", 2e6, 1))))
+                .isBetween(1.0, 2.5);
+    }
+
+    private double measureSlowdownBesideEightyScans(ConvoyKey key, List<Column> ownColumns) {
         SimulatedWorker worker = createWorker(simulation, 20);
         RoaringBitmap chunks = RoaringBitmap.bitmapOfRange(0, 20);
         List<Column> columns = createColumns(40, 3e6);
@@ -293,12 +306,15 @@ class ScanScheduleTest {
             List<Column> used = List.of(columns.get(client % 40), columns.get((client + 7) % 40));
             simulation.runAfter(client * 0.1e9, () -> repeatRequest(worker, used, chunks, new ArrayList<>()));
         }
-        List<Request> other = new ArrayList<>();
-        ConvoyKey otherKey = new ConvoyKey("catalog", "source", false, false, expensive, 0);
-        simulation.runAfter(20e9, () -> other.add(worker.addRequest(otherKey, createColumns(5, 3e6), chunks, 1e6)));
+        List<Request> measured = new ArrayList<>();
+        simulation.runAfter(20e9, () -> measured.add(worker.addRequest(key, ownColumns, chunks, 1e6)));
         simulation.runUntilIdle();
-        assertThat(other.getFirst().elapsedNanos / (20 * 5 * 3e6 * NANOS_PER_BYTE))
-                .isBetween(3.0, 4.5);
+        return measured.getFirst().elapsedNanos
+                / (20
+                        * ownColumns.stream()
+                                .mapToDouble(Column::getBytesPerChunk)
+                                .sum()
+                        * NANOS_PER_BYTE);
     }
 
     @Test
@@ -315,6 +331,21 @@ class ScanScheduleTest {
         simulation.runUntilIdle();
         // It takes 0.2 s alone, and the others 40 s.
         assertThat((double) parent.getFirst().elapsedNanos).isBetween(0.2e9, 6e9);
+    }
+
+    @Test
+    void returnsANarrowScanToAPassThatHasGrownSoThatItDelaysNoTinyOne() {
+        SimulatedWorker worker = createWorker(simulation, 40);
+        RoaringBitmap chunks = RoaringBitmap.bitmapOfRange(0, 40);
+        List<Column> columns = createColumns(20, 3e6);
+        worker.addRequest(KEY, columns, chunks, 1e6);
+        worker.addRequest(KEY, columns.subList(0, 5), chunks, 1e6);
+        simulation.runAfter(1e9, () -> columns.forEach(column -> worker.addRequest(KEY, List.of(column), chunks, 1e6)));
+        List<Request> tiny = new ArrayList<>();
+        simulation.runAfter(
+                2e9, () -> tiny.add(worker.addRequest(KEY, List.of(new Column("tiny", 5e5, 1)), chunks, 1e6)));
+        simulation.runUntilIdle();
+        assertThat(tiny.getFirst().elapsedNanos / (40 * 5e5 * NANOS_PER_BYTE)).isBetween(1.0, 3.0);
     }
 
     @Test
