@@ -70,7 +70,8 @@ public final class CoordinatorNode implements AutoCloseable {
                 health,
                 () -> runtime.getReleaseCatalog().createReplicaPolicy().countMinimumDomains(2));
         PartialLeases leases = new PartialLeases(health);
-        this.assignment = new ScanAssignment(runtime.getLocalNode(), runtime.getMembership(), runtime.getChannels());
+        this.assignment = new ScanAssignment(
+                runtime.getLocalNode(), runtime.getMembership(), runtime.getChannels(), runtime.getReleaseCatalog());
         AttachedTables attachedTables = new AttachedTables();
         admission = createAdmissionQueue(runtime);
         this.localExecutor = new TaskExecutor(

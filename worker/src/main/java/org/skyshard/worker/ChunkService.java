@@ -153,6 +153,7 @@ final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
                     .setCacheBytes(storage.getScanStore().getColumnCacheBytes())
                     .setPacedBytesPerSecond(rates.bytes())
                     .setPacedReadsPerSecond(rates.operations())
+                    .putAllSpeeds(convoys.listSpeeds())
                     .build();
         });
     }

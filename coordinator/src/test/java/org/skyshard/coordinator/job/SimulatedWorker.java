@@ -77,8 +77,7 @@ final class SimulatedWorker {
                 task.send(TaskEvent.newBuilder()
                         .setReturned(TaskEvent.ReturnedUnits.newBuilder()
                                 .setUnits(UnitSets.encode(chunks))
-                                .setSuccessorId(successorId)
-                                .setLasting(chunks.first() % 2 == 0)));
+                                .setSuccessorId(successorId)));
             }
         }
     }

@@ -150,12 +150,11 @@ public final class RunningTask implements FragmentContext {
     }
 
     /** Gives chunks back to the owner, for the worker that should take them. */
-    public void yieldChunks(RoaringBitmap chunks, String successorId, boolean lasting) {
+    public void yieldChunks(RoaringBitmap chunks, String successorId) {
         events.sendEvent(TaskEvent.newBuilder()
                 .setReturned(TaskEvent.ReturnedUnits.newBuilder()
                         .setUnits(UnitSets.encode(chunks))
-                        .setSuccessorId(successorId)
-                        .setLasting(lasting)));
+                        .setSuccessorId(successorId)));
     }
 
     public void fail(Throwable cause) {

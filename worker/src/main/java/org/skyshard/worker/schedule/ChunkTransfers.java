@@ -9,12 +9,8 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.roaringbitmap.RoaringBitmap;
 
-/**
- * The pending chunks of a late request that replicas would finish sooner than this worker.
- *
- * @param lasting whether later scans should send them to those replicas too
- */
-public record ChunkTransfers(Map<String, RoaringBitmap> chunksByPeer, boolean lasting) {
+/** Chooses the pending chunks of a late request that replicas would finish sooner than this worker. */
+public final class ChunkTransfers {
     /** A transfer takes this long, and starts a task for each scan. */
     private static final long TRANSFER_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
@@ -22,11 +18,6 @@ public record ChunkTransfers(Map<String, RoaringBitmap> chunksByPeer, boolean la
 
     /** A worker first finishes the chunk read that it has begun. */
     private static final double OPEN_CHUNK_SHARE = 0.5;
-
-    /** A shorter lag may be a pause. A transfer for many scans lasts anyway, since repeating it would cost more than a wrong one. */
-    private static final long LASTING_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    private static final int LASTING_SCAN_COUNT = 16;
 
     /**
      * A worker that has finished the scan.
@@ -38,11 +29,15 @@ public record ChunkTransfers(Map<String, RoaringBitmap> chunksByPeer, boolean la
 
     private record Slot(Peer peer, double finishNanos) {}
 
+    private ChunkTransfers() {}
+
     /**
+     * Returns the chunks by peer ID.
+     *
      * @param foreignChunks those whose first replica is on another worker, which leave first
      * @param addedNanos what each chunk takes a peer beyond its own average
      */
-    static ChunkTransfers planTransfers(
+    static Map<String, RoaringBitmap> planTransfers(
             Convoy convoy,
             ScanRequest request,
             RoaringBitmap foreignChunks,
@@ -50,8 +45,7 @@ public record ChunkTransfers(Map<String, RoaringBitmap> chunksByPeer, boolean la
             double addedNanos,
             double nanosPerChunk) {
         RoaringBitmap pending = request.pendingChunks.clone();
-        int openCount = convoy.openChunkReads.isEmpty() ? 0 : 1;
-        double lagNanos = (openCount + pending.getCardinality()) * nanosPerChunk;
+        double openCount = convoy.openChunkReads.isEmpty() ? 0 : OPEN_CHUNK_SHARE;
         Queue<Slot> slots = new PriorityQueue<>(Comparator.comparingDouble(Slot::finishNanos));
         for (Peer peer : peers) {
             slots.add(new Slot(
@@ -62,16 +56,13 @@ public record ChunkTransfers(Map<String, RoaringBitmap> chunksByPeer, boolean la
                             + (OPEN_CHUNK_SHARE + peer.reservedChunkCount + 1) * peer.nanosPerChunk));
         }
         Map<String, RoaringBitmap> chunksByPeer = new LinkedHashMap<>();
-        boolean movesOwnChunk = false;
         while (!slots.isEmpty()
-                && slots.element().finishNanos
-                        < (OPEN_CHUNK_SHARE * openCount + pending.getCardinality()) * nanosPerChunk) {
+                && slots.element().finishNanos < (openCount + pending.getCardinality()) * nanosPerChunk) {
             Slot slot = slots.remove();
             RoaringBitmap candidates = RoaringBitmap.and(pending, slot.peer.chunks);
             if (!candidates.isEmpty()) {
                 RoaringBitmap foreign = RoaringBitmap.and(candidates, foreignChunks);
                 int chunk = (foreign.isEmpty() ? candidates : foreign).first();
-                movesOwnChunk |= foreign.isEmpty();
                 pending.remove(chunk);
                 chunksByPeer
                         .computeIfAbsent(slot.peer.id, _ -> new RoaringBitmap())
@@ -79,11 +70,6 @@ public record ChunkTransfers(Map<String, RoaringBitmap> chunksByPeer, boolean la
                 slots.add(new Slot(slot.peer, slot.finishNanos + addedNanos + slot.peer.nanosPerChunk));
             }
         }
-        return new ChunkTransfers(
-                chunksByPeer,
-                convoy.key.isRegular()
-                        && (!movesOwnChunk
-                                || lagNanos >= LASTING_LAG_NANOS
-                                || convoy.requests.size() >= LASTING_SCAN_COUNT));
+        return chunksByPeer;
     }
 }
