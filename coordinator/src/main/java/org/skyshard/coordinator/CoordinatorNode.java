@@ -70,8 +70,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 health,
                 () -> runtime.getReleaseCatalog().createReplicaPolicy().countMinimumDomains(2));
         PartialLeases leases = new PartialLeases(health);
-        this.assignment = new ScanAssignment(
-                runtime.getLocalNode(), runtime.getMembership(), runtime.getChannels(), runtime.getReleaseCatalog());
+        this.assignment = new ScanAssignment(runtime.getLocalNode(), runtime.getMembership(), runtime.getChannels());
         AttachedTables attachedTables = new AttachedTables();
         admission = createAdmissionQueue(runtime);
         this.localExecutor = new TaskExecutor(

@@ -153,7 +153,6 @@ final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
                     .setCacheBytes(storage.getScanStore().getColumnCacheBytes())
                     .setPacedBytesPerSecond(rates.bytes())
                     .setPacedReadsPerSecond(rates.operations())
-                    .putAllSpeeds(convoys.listSpeeds())
                     .build();
         });
     }

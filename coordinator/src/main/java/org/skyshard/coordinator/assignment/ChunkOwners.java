@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.coordinator.protocol.PassOwners;
 
 /**
@@ -37,8 +38,8 @@ public final class ChunkOwners {
         return owner == null ? null : owner.workerId;
     }
 
-    synchronized void recordMoves(String passKey, Map<Integer, String> ownersByChunk, long nanos) {
-        ownersByChunk.forEach((chunk, workerId) -> mergeOwner(passKey, chunk, workerId, nanos));
+    public synchronized void recordMove(String passKey, RoaringBitmap chunks, String workerId, long nanos) {
+        chunks.forEach((int chunk) -> mergeOwner(passKey, chunk, workerId, nanos));
     }
 
     /** @param requestNanos a time before the peer measured the ages, so that a relayed move never appears later than it was */

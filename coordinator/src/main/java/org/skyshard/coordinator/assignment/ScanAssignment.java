@@ -2,7 +2,6 @@ package org.skyshard.coordinator.assignment;
 
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
@@ -13,23 +12,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
-import org.skyshard.cluster.release.PinnedRelease;
-import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
-import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.protocol.AssignmentChanges;
 import org.skyshard.coordinator.protocol.AssignmentCursor;
 import org.skyshard.coordinator.protocol.AssignmentServiceGrpc;
 import org.skyshard.coordinator.protocol.ScannedColumns;
 import org.skyshard.exchange.ColumnSetCodec;
-import org.skyshard.exchange.protocol.PassSpeed;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
@@ -39,7 +33,7 @@ import org.skyshard.storage.scan.ColumnKey;
 /**
  * This coordinator's copy of the chunks' owners and of the cached columns. Each coordinator regularly fetches the others' moves and
  * scans, so a new one learns the state from any other, and none needs the metadata store. The answering coordinator with the least
- * ID selects the columns and moves the chunks. Thread-safe.
+ * ID selects the columns. Thread-safe.
  */
 public final class ScanAssignment extends AssignmentServiceGrpc.AssignmentServiceImplBase {
     public static final Duration SYNCHRONIZATION_INTERVAL = Duration.ofSeconds(1);
@@ -47,16 +41,12 @@ public final class ScanAssignment extends AssignmentServiceGrpc.AssignmentServic
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
     private static final int REMEMBERED_SCAN_COUNT = 200;
 
-    /** The interval between two rounds of moves is at least this multiple of their time, which grows with the chunks. */
-    private static final int BALANCE_INTERVAL_RATIO = 30;
-
     /** A worker puts a scan with at most this share of uncached bytes in its convoy of cached scans. */
     private static final double MAXIMUM_UNCACHED_SHARE = 0.15;
 
     private final NodeInfo localNode;
     private final Membership membership;
     private final RpcChannels channels;
-    private final ReleaseCatalog releases;
     private final ChunkOwners owners = new ChunkOwners();
     private final ColumnSelector selector = new ColumnSelector();
     private final WorkerAligner aligner;
@@ -68,10 +58,8 @@ public final class ScanAssignment extends AssignmentServiceGrpc.AssignmentServic
 
     private volatile Map<ColumnKey, Long> cachedColumns = Map.of();
     private volatile boolean hasScans;
-    private long nextBalanceNanos = System.nanoTime();
 
-    public ScanAssignment(NodeInfo localNode, Membership membership, RpcChannels channels, ReleaseCatalog releases) {
-        this.releases = releases;
+    public ScanAssignment(NodeInfo localNode, Membership membership, RpcChannels channels) {
         this.localNode = localNode;
         this.membership = membership;
         this.channels = channels;
@@ -110,8 +98,12 @@ public final class ScanAssignment extends AssignmentServiceGrpc.AssignmentServic
             scanCount++;
         }
         boolean readsChildren = scans.stream().anyMatch(scan -> !scan.getTable().equals(stage.getSliceTable()));
-        return new PassKey(manifest.getHash(), readsChildren, isMostlyCached(bytesByColumn), stage.getSliceTable())
-                .formatKey();
+        return String.join(
+                " ",
+                manifest.getHash(),
+                stage.getSliceTable(),
+                readsChildren ? "children" : "parent",
+                isMostlyCached(bytesByColumn) ? "cached" : "uncached");
     }
 
     private void recordScan(ScannedColumns scan) {
@@ -130,7 +122,7 @@ public final class ScanAssignment extends AssignmentServiceGrpc.AssignmentServic
         return uncachedBytes <= MAXIMUM_UNCACHED_SHARE * byteCount;
     }
 
-    /** Fetches the peers' changes, and selects the columns and the owners if this coordinator leads. For one thread. */
+    /** Fetches the peers' changes, and selects and publishes the columns if this coordinator leads. For one thread. */
     public void synchronize() {
         List<NodeInfo> peers = new ArrayList<>(membership.getCoordinators());
         peers.removeIf(peer -> peer.id().equals(localNode.id()));
@@ -152,45 +144,7 @@ public final class ScanAssignment extends AssignmentServiceGrpc.AssignmentServic
             if (leads) {
                 cachedColumns = capacityBytes < 0 ? previous : selected;
                 aligner.alignWorkers(workers, cachedColumns, !cachedColumns.equals(previous));
-                balanceOwners();
             }
-        }
-    }
-
-    private void balanceOwners() {
-        long startNanos = System.nanoTime();
-        if (startNanos - nextBalanceNanos < 0) {
-            return;
-        }
-        Set<String> workerIds = aligner.listAnsweringWorkers();
-        aligner.listSpeeds(workerIds).forEach((passKey, speeds) -> {
-            if (OwnerBalancer.isSettled(speeds.values(), workerIds.size())) {
-                balancePass(passKey, workerIds, Maps.transformValues(speeds, PassSpeed::getNanosPerByte));
-            }
-        });
-        nextBalanceNanos = startNanos + BALANCE_INTERVAL_RATIO * (System.nanoTime() - startNanos);
-    }
-
-    private void balancePass(String passKey, Set<String> workerIds, Map<String, Double> nanosPerByte) {
-        PassKey key = PassKey.parseKey(passKey);
-        // Pinning an unknown release would wait for the metadata quorum.
-        if (releases.listReleases().stream()
-                .noneMatch(release -> key.manifestHash().equals(release.manifestHash()))) {
-            return;
-        }
-        try (PinnedRelease release = releases.pinReleaseByHash(key.manifestHash())) {
-            ReleaseManifest manifest = release.getManifest();
-            List<String> tables = key.listTables(manifest);
-            OwnerBalancer.Pass pass = new OwnerBalancer.Pass(
-                    manifest.getChunkCount(),
-                    release.getPlacement()::getReplicas,
-                    chunk -> tables.stream()
-                            .mapToLong(table -> manifest.getRowCount(chunk, table))
-                            .sum(),
-                    chunk -> owners.findOwner(passKey, chunk));
-            owners.recordMoves(passKey, OwnerBalancer.planMoves(pass, workerIds, nanosPerByte), System.nanoTime());
-        } catch (SkyshardException _) {
-            // The release has been dropped, or cannot be read now. Its owners stay.
         }
     }
 

@@ -1,15 +1,10 @@
 package org.skyshard.coordinator.assignment;
 
-import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
-import com.google.common.collect.Table;
 import com.google.common.math.Quantiles;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -18,12 +13,11 @@ import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.exchange.ColumnSetCodec;
 import org.skyshard.exchange.protocol.ChunkServiceGrpc;
-import org.skyshard.exchange.protocol.PassSpeed;
 import org.skyshard.exchange.protocol.ScanAlignment;
 import org.skyshard.exchange.protocol.ScanResources;
 import org.skyshard.storage.scan.ColumnKey;
 
-/** Sends the selected columns and the typical disk rates to the workers, and collects their caches' sizes, their rates and their convoys' speeds. For one thread. */
+/** Sends the selected columns and the typical disk rates to the workers, and collects their caches' sizes and their rates. For one thread. */
 final class WorkerAligner {
     /** A worker that has restarted or missed a change is up to date after this time. */
     private static final Duration REPEAT_INTERVAL = Duration.ofSeconds(2);
@@ -33,7 +27,6 @@ final class WorkerAligner {
 
     private final RpcChannels channels;
     private final Map<String, ScanResources> resourcesByWorker = new ConcurrentHashMap<>();
-    private final Set<String> silentWorkerIds = ConcurrentHashMap.newKeySet();
     private long sendNanos = System.nanoTime() - REPEAT_INTERVAL.toNanos();
 
     WorkerAligner(RpcChannels channels) {
@@ -42,25 +35,10 @@ final class WorkerAligner {
 
     /** Returns the bytes that the workers can cache together, or -1 if none has reported its size. */
     long estimateCapacityBytes(List<NodeInfo> workers) {
-        Set<String> workerIds = workers.stream().map(NodeInfo::id).collect(Collectors.toSet());
-        resourcesByWorker.keySet().retainAll(workerIds);
-        silentWorkerIds.retainAll(workerIds);
+        resourcesByWorker.keySet().retainAll(workers.stream().map(NodeInfo::id).collect(Collectors.toSet()));
         return resourcesByWorker.isEmpty()
                 ? -1
                 : workers.size() * computePercentile(ScanResources::getCacheBytes, SMALL_CACHE_PERCENT);
-    }
-
-    /** Returns the workers that answered their last call. */
-    Set<String> listAnsweringWorkers() {
-        return Set.copyOf(Sets.difference(resourcesByWorker.keySet(), silentWorkerIds));
-    }
-
-    /** Returns the speeds that the workers have reported, by pass key and then by worker ID. */
-    Map<String, Map<String, PassSpeed>> listSpeeds(Set<String> workerIds) {
-        Table<String, String, PassSpeed> speeds = HashBasedTable.create();
-        Maps.filterKeys(resourcesByWorker, workerIds::contains)
-                .forEach((workerId, resources) -> speeds.column(workerId).putAll(resources.getSpeedsMap()));
-        return speeds.rowMap();
     }
 
     private long computePercentile(ToLongFunction<ScanResources> getValue, int percent) {
@@ -89,13 +67,11 @@ final class WorkerAligner {
                         @Override
                         public void onNext(ScanResources resources) {
                             resourcesByWorker.put(worker.id(), resources);
-                            silentWorkerIds.remove(worker.id());
                         }
 
                         @Override
                         public void onError(Throwable failure) {
                             // The worker keeps its earlier selection until the next call.
-                            silentWorkerIds.add(worker.id());
                         }
 
                         @Override

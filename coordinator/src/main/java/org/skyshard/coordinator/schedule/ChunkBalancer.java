@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.coordinator.assignment.ChunkOwners;
 import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TransferOffer;
@@ -15,7 +16,7 @@ import org.skyshard.exchange.protocol.YieldRequest;
 
 /**
  * Lets the workers that have finished a scan take chunks from the replicas that have not. The late worker decides, since only it knows
- * which chunks it has begun. Later scans still go to the chunks' owners.
+ * which chunks it has begun. This needs no estimate of a worker's speed, and so covers every cause of slowness.
  */
 final class ChunkBalancer {
     private static final long MINIMUM_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
@@ -82,6 +83,26 @@ final class ChunkBalancer {
 
     void recordBacklog(Task task, long backlogNanos) {
         environment.getWorkerLoads().recordBacklog(task.getNodeId(), backlogNanos, task.eventNanos);
+    }
+
+    /** The worker stays the owner of one chunk, since it gets chunks back only after it has finished a task. */
+    void recordMove(Task task, RoaringBitmap chunks, String successorId) {
+        StageSource source = query.getSource(task.stage);
+        ChunkOwners owners = environment.getWorkerLoads().getOwners();
+        RoaringBitmap others = RoaringBitmap.and(
+                source.replicas().getChunks(task.getNodeId()),
+                Objects.requireNonNull(query.stageChunks().get(task.stage.id)).chunks());
+        others.andNot(chunks);
+        boolean ownsOtherChunk = others.stream()
+                .anyMatch(chunk -> task.getNodeId()
+                        .equals(Objects.requireNonNullElseGet(
+                                owners.findOwner(source.passKey(), chunk),
+                                () -> source.replicas().getWorkers(chunk).getFirst())));
+        owners.recordMove(
+                source.passKey(),
+                ownsOtherChunk ? chunks : chunks.limit(Math.max(0, chunks.getCardinality() - 1)),
+                successorId,
+                environment.getNanos());
     }
 
     /** Makes the offers that have become due, and gives the workers that have returned their pending chunks back. */

@@ -238,6 +238,9 @@ public final class QueryExecution {
             failUnits(task, units, Failures.toException(returned.getFailure()));
         } else if (!returned.getSuccessorId().isEmpty()) {
             dispatcher.transferChunks(task.stage, units, returned.getSuccessorId());
+            if (returned.getLasting()) {
+                balancer.recordMove(task, units, returned.getSuccessorId());
+            }
         }
     }
 

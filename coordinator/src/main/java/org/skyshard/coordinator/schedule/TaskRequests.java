@@ -98,9 +98,7 @@ final class TaskRequests {
             request.setForeignChunks(UnitSets.encode(foreignChunks));
         }
         if (stage.isChunkStage() && !query.interactive()) {
-            request.setRegional(query.getSource(stage).regional())
-                    .setPassKey(query.getSource(stage).passKey())
-                    .setScanAgeNanos(scanAgeNanos);
+            request.setRegional(query.getSource(stage).regional()).setScanAgeNanos(scanAgeNanos);
         }
         int groupSize = stage.getGroupSize();
         RoaringBitmap groups = groupSize == 1

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
 
 class ChunkOwnersTest {
     private static final int COORDINATOR_COUNT = 3;
@@ -26,8 +27,8 @@ class ChunkOwnersTest {
                 int index = random.nextInt(COORDINATOR_COUNT);
                 int chunk = random.nextInt(10);
                 expectedOwners.put(chunk, "worker-" + random.nextInt(3));
-                tables[index].recordMoves(
-                        "pass", Map.of(chunk, expectedOwners.get(chunk)), nanos + clockOffsets[index]);
+                tables[index].recordMove(
+                        "pass", RoaringBitmap.bitmapOf(chunk), expectedOwners.get(chunk), nanos + clockOffsets[index]);
                 if (random.nextInt(5) == 0) {
                     exchangeChanges(tables, cursors, clockOffsets, nanos, random);
                 }
@@ -54,8 +55,8 @@ class ChunkOwnersTest {
     void forgetsThePassWithTheOldestMove() {
         ChunkOwners owners = new ChunkOwners();
         for (int pass = 0; pass < 1000; pass++) {
-            owners.recordMoves("pass " + pass, Map.of(1, "worker"), pass);
-            owners.recordMoves("active", Map.of(pass, "worker"), pass);
+            owners.recordMove("pass " + pass, RoaringBitmap.bitmapOf(1), "worker", pass);
+            owners.recordMove("active", RoaringBitmap.bitmapOf(pass), "worker", pass);
         }
         assertThat(owners.findOwner("pass 0", 1)).isNull();
         assertThat(owners.findOwner("pass 999", 1)).isEqualTo("worker");

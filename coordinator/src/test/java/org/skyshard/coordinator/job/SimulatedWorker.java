@@ -77,7 +77,8 @@ final class SimulatedWorker {
                 task.send(TaskEvent.newBuilder()
                         .setReturned(TaskEvent.ReturnedUnits.newBuilder()
                                 .setUnits(UnitSets.encode(chunks))
-                                .setSuccessorId(successorId)));
+                                .setSuccessorId(successorId)
+                                .setLasting(chunks.first() % 2 == 0)));
             }
         }
     }

@@ -150,11 +150,12 @@ public final class RunningTask implements FragmentContext {
     }
 
     /** Gives chunks back to the owner, for the worker that should take them. */
-    public void yieldChunks(RoaringBitmap chunks, String successorId) {
+    public void yieldChunks(RoaringBitmap chunks, String successorId, boolean lasting) {
         events.sendEvent(TaskEvent.newBuilder()
                 .setReturned(TaskEvent.ReturnedUnits.newBuilder()
                         .setUnits(UnitSets.encode(chunks))
-                        .setSuccessorId(successorId)));
+                        .setSuccessorId(successorId)
+                        .setLasting(lasting)));
     }
 
     public void fail(Throwable cause) {

@@ -19,7 +19,6 @@ import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.UnitSets;
-import org.skyshard.exchange.protocol.PassSpeed;
 import org.skyshard.exchange.protocol.TransferOffer;
 import org.skyshard.exchange.task.RunningTask;
 import org.skyshard.executor.api.Fragment;
@@ -117,20 +116,13 @@ public final class ConvoyScheduler implements AutoCloseable {
         }));
     }
 
-    /** Returns the convoys' speeds by pass key. */
-    public Map<String, PassSpeed> listSpeeds() {
-        Map<String, PassSpeed> speeds = new HashMap<>();
-        dispatcher.runLocked(() -> speeds.putAll(schedule.listSpeeds()));
-        return speeds;
-    }
-
     /** Returns the pending ones of the chunks to the owners of all queries, and returns their count. */
     public int yieldChunks(String manifestHash, RoaringBitmap chunkIds) {
         RoaringBitmap yielded = new RoaringBitmap();
         dispatcher.runLocked(() -> {
             for (ScanTask task : List.copyOf(tasks)) {
                 if (task.getManifestHash().equals(manifestHash)) {
-                    yielded.or(yieldChunks(task, chunkIds, ""));
+                    yielded.or(yieldChunks(task, chunkIds, "", false));
                 }
             }
             updateBacklog();
@@ -157,7 +149,7 @@ public final class ConvoyScheduler implements AutoCloseable {
 
     private RoaringBitmap transferChunks(TaskPart part, TransferOffer offer) {
         ScanTask late = part.task;
-        Map<String, RoaringBitmap> chunksByPeer = schedule.getConvoys()
+        ChunkTransfers transfers = schedule.getConvoys()
                 .planTransfers(
                         part,
                         late.numbers.getNumbers(late.foreignChunks),
@@ -175,21 +167,21 @@ public final class ConvoyScheduler implements AutoCloseable {
                                 && task.getManifestHash().equals(late.getManifestHash()))
                 .toList();
         RoaringBitmap yielded = new RoaringBitmap();
-        chunksByPeer.forEach((peerId, chunks) -> {
+        transfers.chunksByPeer().forEach((peerId, chunks) -> {
             RoaringBitmap chunkIds = late.numbers.getIds(chunks);
             for (ScanTask task : convoyTasks) {
-                yielded.or(yieldChunks(task, chunkIds, peerId));
+                yielded.or(yieldChunks(task, chunkIds, peerId, transfers.lasting() && part.equals(late.allRows)));
             }
         });
         return yielded;
     }
 
     /** Returns the IDs of the chunks that were pending. */
-    private RoaringBitmap yieldChunks(ScanTask task, RoaringBitmap chunkIds, String successorId) {
+    private RoaringBitmap yieldChunks(ScanTask task, RoaringBitmap chunkIds, String successorId, boolean lasting) {
         RoaringBitmap yielded = task.numbers.getIds(task.removeChunks(task.findChunkNumbers(chunkIds)));
         if (!yielded.isEmpty()) {
             task.referenceCount.incrementAndGet();
-            dispatcher.runAfterRelease(() -> completer.yieldChunks(task, yielded, successorId));
+            dispatcher.runAfterRelease(() -> completer.yieldChunks(task, yielded, successorId, lasting));
             detachIfFullyScheduled(task);
         }
         return yielded;

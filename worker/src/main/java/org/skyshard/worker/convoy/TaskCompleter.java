@@ -44,8 +44,8 @@ final class TaskCompleter {
         }
     }
 
-    void yieldChunks(ScanTask task, RoaringBitmap chunks, String successorId) {
-        task.running.yieldChunks(chunks, successorId);
+    void yieldChunks(ScanTask task, RoaringBitmap chunks, String successorId, boolean lasting) {
+        task.running.yieldChunks(chunks, successorId, lasting);
         releaseReference(task);
     }
 

@@ -22,11 +22,7 @@ final class TaskPart extends ScanRequest {
     final ScanDemand demand;
 
     TaskPart(ScanTask task, Kind kind, ScanDemand demand, ConvoyKey key, List<ColumnCost> columns) {
-        super(
-                key,
-                columns,
-                System.nanoTime() - task.running.getRequest().getScanAgeNanos(),
-                task.running.getRequest().getPassKey());
+        super(key, columns, System.nanoTime() - task.running.getRequest().getScanAgeNanos());
         this.task = task;
         this.kind = kind;
         this.demand = demand;

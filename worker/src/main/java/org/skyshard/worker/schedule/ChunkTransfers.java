@@ -9,8 +9,12 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Chooses the pending chunks of a late request that replicas would finish sooner than this worker. */
-public final class ChunkTransfers {
+/**
+ * The pending chunks of a late request that replicas would finish sooner than this worker.
+ *
+ * @param lasting whether later scans should send them to those replicas too
+ */
+public record ChunkTransfers(Map<String, RoaringBitmap> chunksByPeer, boolean lasting) {
     /** A transfer takes this long, and starts a task for each scan. */
     private static final long TRANSFER_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
@@ -18,6 +22,11 @@ public final class ChunkTransfers {
 
     /** A worker first finishes the chunk read that it has begun. */
     private static final double OPEN_CHUNK_SHARE = 0.5;
+
+    /** A shorter lag may be a pause. A transfer for many scans lasts anyway, since repeating it would cost more than a wrong one. */
+    private static final long LASTING_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final int LASTING_SCAN_COUNT = 16;
 
     /**
      * A worker that has finished the scan.
@@ -29,15 +38,11 @@ public final class ChunkTransfers {
 
     private record Slot(Peer peer, double finishNanos) {}
 
-    private ChunkTransfers() {}
-
     /**
-     * Returns the chunks by peer ID.
-     *
      * @param foreignChunks those whose first replica is on another worker, which leave first
      * @param addedNanos what each chunk takes a peer beyond its own average
      */
-    static Map<String, RoaringBitmap> planTransfers(
+    static ChunkTransfers planTransfers(
             Convoy convoy,
             ScanRequest request,
             RoaringBitmap foreignChunks,
@@ -45,7 +50,8 @@ public final class ChunkTransfers {
             double addedNanos,
             double nanosPerChunk) {
         RoaringBitmap pending = request.pendingChunks.clone();
-        double openCount = convoy.openChunkReads.isEmpty() ? 0 : OPEN_CHUNK_SHARE;
+        int openCount = convoy.openChunkReads.isEmpty() ? 0 : 1;
+        double lagNanos = (openCount + pending.getCardinality()) * nanosPerChunk;
         Queue<Slot> slots = new PriorityQueue<>(Comparator.comparingDouble(Slot::finishNanos));
         for (Peer peer : peers) {
             slots.add(new Slot(
@@ -56,13 +62,16 @@ public final class ChunkTransfers {
                             + (OPEN_CHUNK_SHARE + peer.reservedChunkCount + 1) * peer.nanosPerChunk));
         }
         Map<String, RoaringBitmap> chunksByPeer = new LinkedHashMap<>();
+        boolean movesOwnChunk = false;
         while (!slots.isEmpty()
-                && slots.element().finishNanos < (openCount + pending.getCardinality()) * nanosPerChunk) {
+                && slots.element().finishNanos
+                        < (OPEN_CHUNK_SHARE * openCount + pending.getCardinality()) * nanosPerChunk) {
             Slot slot = slots.remove();
             RoaringBitmap candidates = RoaringBitmap.and(pending, slot.peer.chunks);
             if (!candidates.isEmpty()) {
                 RoaringBitmap foreign = RoaringBitmap.and(candidates, foreignChunks);
                 int chunk = (foreign.isEmpty() ? candidates : foreign).first();
+                movesOwnChunk |= foreign.isEmpty();
                 pending.remove(chunk);
                 chunksByPeer
                         .computeIfAbsent(slot.peer.id, _ -> new RoaringBitmap())
@@ -70,6 +79,11 @@ public final class ChunkTransfers {
                 slots.add(new Slot(slot.peer, slot.finishNanos + addedNanos + slot.peer.nanosPerChunk));
             }
         }
-        return chunksByPeer;
+        return new ChunkTransfers(
+                chunksByPeer,
+                convoy.key.isRegular()
+                        && (!movesOwnChunk
+                                || lagNanos >= LASTING_LAG_NANOS
+                                || convoy.requests.size() >= LASTING_SCAN_COUNT));
     }
 }

@@ -131,14 +131,11 @@ final class Convoy {
         requiredCachedSegmentCount = needsDisk ? CACHED_SEGMENT_COUNT : Math.max(0, requiredCachedSegmentCount - 1);
     }
 
-    /** Returns the time since the previous chunk read ended, or since reading began. */
-    long finishChunkRead(ScheduledChunkRead chunkRead, long nanos) {
-        long intervalNanos = Math.max(0, nanos - finishNanos);
+    void finishChunkRead(ScheduledChunkRead chunkRead, long nanos) {
         openChunkReads.remove(chunkRead);
         finishedChunkReadCount = Math.min(finishedChunkReadCount + 1, AVERAGED_CHUNK_READ_COUNT);
-        nanosPerChunkRead += (intervalNanos - nanosPerChunkRead) / finishedChunkReadCount;
+        nanosPerChunkRead += (Math.max(0, nanos - finishNanos) - nanosPerChunkRead) / finishedChunkReadCount;
         finishNanos = Math.max(finishNanos, nanos);
-        return intervalNanos;
     }
 
     @Nullable

@@ -66,12 +66,12 @@ public final class Convoys {
     }
 
     /**
-     * Returns the chunks that each peer should take from a request with pending chunks. It changes nothing.
+     * Chooses the chunks that peers should take from a request with pending chunks. It changes nothing.
      *
      * @param foreignChunks those whose first replica is on another worker
      * @param peersCacheReplicas false if a worker caches only the chunks that it usually scans
      */
-    public Map<String, RoaringBitmap> planTransfers(
+    public ChunkTransfers planTransfers(
             ScanRequest request,
             RoaringBitmap foreignChunks,
             List<ChunkTransfers.Peer> peers,

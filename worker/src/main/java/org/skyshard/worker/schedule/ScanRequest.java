@@ -12,15 +12,12 @@ public class ScanRequest {
 
     final List<ColumnCost> columns;
     final long startNanos;
-    final String passKey;
     final RoaringBitmap pendingChunks = new RoaringBitmap();
     final TaskCost cost = new TaskCost();
 
     ConvoyKey key;
     /** When it last joined a convoy. */
     long arrivalNanos;
-    /** The chunks that it has ever had. */
-    int totalChunkCount;
     /** The pending chunks and those of open chunk reads. */
     int unfinishedChunkCount;
 
@@ -29,12 +26,8 @@ public class ScanRequest {
 
     private volatile boolean cancelled;
 
-    /**
-     * @param startNanos when the scan began, which precedes a request for transferred or repeated chunks
-     * @param passKey see {@link PassSpeeds}; may be empty
-     */
-    public ScanRequest(ConvoyKey key, List<ColumnCost> columns, long startNanos, String passKey) {
-        this.passKey = passKey;
+    /** @param startNanos when the scan began, which precedes a request for transferred or repeated chunks */
+    public ScanRequest(ConvoyKey key, List<ColumnCost> columns, long startNanos) {
         this.key = key;
         this.columns = columns;
         this.startNanos = startNanos;
@@ -65,7 +58,6 @@ public class ScanRequest {
     final void addChunks(RoaringBitmap chunks) {
         pendingChunks.or(chunks);
         unfinishedChunkCount += chunks.getCardinality();
-        totalChunkCount += chunks.getCardinality();
         chunks.forEach((int chunk) -> visitOrder.enqueue(Integer.reverse(chunk)));
     }
 

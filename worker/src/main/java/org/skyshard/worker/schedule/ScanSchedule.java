@@ -8,13 +8,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.exchange.protocol.PassSpeed;
 
 /**
  * The state machine of a worker's scans. A chunk read passes through the {@link Step}s Open, then for each of its segments Plan,
@@ -29,7 +27,6 @@ public final class ScanSchedule {
     private final ScheduleLimits limits;
     private final LongSupplier clock;
     private final DiskModel disk = new DiskModel();
-    private final PassSpeeds speeds = new PassSpeeds();
     private final Convoys convoys;
     /** The chunk reads whose Close step is not due yet, oldest first, except the suspended ones. */
     private final List<ScheduledChunkRead> chunkReads = new ArrayList<>();
@@ -53,11 +50,6 @@ public final class ScanSchedule {
 
     public Convoys getConvoys() {
         return convoys;
-    }
-
-    /** See {@link PassSpeeds}. */
-    public Map<String, PassSpeed> listSpeeds() {
-        return speeds.listSpeeds(clock.getAsLong());
     }
 
     public long getBufferBytes() {
@@ -220,8 +212,7 @@ public final class ScanSchedule {
 
     public void finishClose(ScheduledChunkRead chunkRead) {
         chunkRead.attachedScans.forEach(attachedScan -> attachedScan.unfinishedChunkCount--);
-        long intervalNanos = chunkRead.convoy.finishChunkRead(chunkRead, clock.getAsLong());
-        speeds.recordChunkRead(chunkRead, intervalNanos, clock.getAsLong());
+        chunkRead.convoy.finishChunkRead(chunkRead, clock.getAsLong());
         convoys.removeIfUnused(chunkRead.convoy);
     }
 

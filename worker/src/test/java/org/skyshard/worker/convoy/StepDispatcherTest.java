@@ -95,7 +95,7 @@ class StepDispatcherTest {
     }
 
     private void addScan(ConvoyKey key, RoaringBitmap chunks) {
-        schedule.getConvoys().addChunks(new ScanRequest(key, List.of(), System.nanoTime(), ""), chunks);
+        schedule.getConvoys().addChunks(new ScanRequest(key, List.of(), System.nanoTime()), chunks);
     }
 
     private StepDispatcher.Work createWork(Step step) {

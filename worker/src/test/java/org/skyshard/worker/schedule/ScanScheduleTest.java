@@ -15,7 +15,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
-import org.skyshard.exchange.protocol.PassSpeed;
 import org.skyshard.worker.schedule.SimulatedWorker.Column;
 import org.skyshard.worker.schedule.SimulatedWorker.Request;
 
@@ -227,7 +226,7 @@ class ScanScheduleTest {
         ScanSchedule schedule = new ScanSchedule(new ScheduleLimits(2, 4, 640 << 20), () -> 0);
         schedule.getConvoys()
                 .addChunks(
-                        new ScanRequest(KEY, List.copyOf(createColumns(50, 6e7)), 0, ""),
+                        new ScanRequest(KEY, List.copyOf(createColumns(50, 6e7)), 0),
                         RoaringBitmap.bitmapOfRange(0, 100));
         long[] segmentBytes = new long[100];
         Arrays.fill(segmentBytes, 30_000_000);
@@ -335,37 +334,6 @@ class ScanScheduleTest {
     }
 
     @Test
-    void reportsTheSpeedOfAPassAsSettledOnlyWhileItIsRecent() {
-        SimulatedWorker worker = createWorker(simulation, 100);
-        worker.addRequest(KEY, createColumns(4, 5e6), RoaringBitmap.bitmapOfRange(0, 100), 1e6);
-        List<PassSpeed> speeds = new ArrayList<>();
-        for (double nanos : new double[] {1e9, 12e9, 90e9}) {
-            simulation.runAfter(nanos, () -> speeds.add(getSpeed(worker)));
-        }
-        simulation.runUntilIdle();
-        assertThat(speeds).extracting(PassSpeed::getIsSettled).containsExactly(false, true, false);
-        assertThat(speeds.subList(1, 3))
-                .allSatisfy(speed ->
-                        assertThat(speed.getNanosPerByte() / NANOS_PER_BYTE).isBetween(0.95, 1.05));
-    }
-
-    @Test
-    void forgetsASlowStartWithinOnePass() {
-        SimulatedWorker worker = createWorker(simulation, 100);
-        List<Column> columns = createColumns(4, 5e6);
-        worker.addRequest(KEY, columns, RoaringBitmap.bitmapOfRange(0, 10), 6e9);
-        simulation.runUntilIdle();
-        assertThat(getSpeed(worker).getNanosPerByte() / NANOS_PER_BYTE).isGreaterThan(15);
-        worker.addRequest(KEY, columns, RoaringBitmap.bitmapOfRange(0, 100), 1e6);
-        simulation.runUntilIdle();
-        assertThat(getSpeed(worker).getNanosPerByte() / NANOS_PER_BYTE).isBetween(0.95, 1.3);
-    }
-
-    private static PassSpeed getSpeed(SimulatedWorker worker) {
-        return worker.schedule.listSpeeds().get(SimulatedWorker.PASS_KEY);
-    }
-
-    @Test
     void returnsANarrowScanToAPassThatHasGrownSoThatItDelaysNoTinyOne() {
         SimulatedWorker worker = createWorker(simulation, 40);
         RoaringBitmap chunks = RoaringBitmap.bitmapOfRange(0, 40);
@@ -423,6 +391,7 @@ class ScanScheduleTest {
                 Convoys convoys = worker.schedule.getConvoys();
                 var peers = List.of(new ChunkTransfers.Peer("peer", chunks, random.nextDouble(1e9), 0));
                 convoys.planTransfers(request, new RoaringBitmap(), peers, true)
+                        .chunksByPeer()
                         .values()
                         .forEach(moved -> chunks.andNot(convoys.removeChunks(request, moved)));
             }

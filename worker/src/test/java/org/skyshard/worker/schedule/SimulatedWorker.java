@@ -12,7 +12,6 @@ import org.skyshard.storage.scan.ScanSizes;
 
 /** Runs a schedule's steps on two simulated cores and a disk of 125 MiB/s and 3,000 reads per second, and checks their order. */
 final class SimulatedWorker {
-    static final String PASS_KEY = "pass";
     static final double NANOS_PER_BYTE = 1e9 / (125 << 20);
     static final ScheduleLimits LIMITS = new ScheduleLimits(2, 1, 160 << 20);
 
@@ -31,7 +30,7 @@ final class SimulatedWorker {
         long elapsedNanos = -1;
 
         Request(ConvoyKey key, List<Column> columns, double processorNanosPerChunk, long nanos) {
-            super(key, List.copyOf(columns), nanos, PASS_KEY);
+            super(key, List.copyOf(columns), nanos);
             this.processorNanosPerChunk = processorNanosPerChunk;
         }
     }
