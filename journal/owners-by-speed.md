@@ -67,3 +67,7 @@ left it beside two scans, and then delayed all tiny ones. With limited reads und
 | Other selections of the cached columns, such as more of the parent's | 96.6 s at best against 99.6, with the list itself as the training data |
 
 A first model of such passes promised 10 to 25%. It had omitted the parent table's reads on one side of the comparison.
+
+## Question for 100 machines
+Where does the time go at full size after these changes and the faster operators, against 68db5a18 on the same machines? Was the peak's slow coordinator really due to other tenants?
+Only 300 workers show the slowest of 100 machines, and three coordinators with 5,000 queries per second.

@@ -106,7 +106,7 @@ final class Convoy {
      */
     ScheduledChunkRead beginChunkRead(DiskModel disk, long nanos) {
         // Waiting longer would cost more than a repeated read.
-        double delayNanos = Math.min(TRANSFER_NANOS, nanosPerChunkRead);
+        double delayNanos = Math.min((double) TRANSFER_NANOS, nanosPerChunkRead);
         int chunk = Collections.min(
                         requests,
                         Comparator.comparing((ScanRequest request) -> nanos - request.arrivalNanos < delayNanos)
