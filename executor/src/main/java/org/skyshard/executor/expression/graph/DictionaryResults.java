@@ -35,9 +35,20 @@ public final class DictionaryResults {
         requestedRowCount += rowCount;
         if (results == null && requestedRowCount >= entryCount && tryReserveMemory(entryCount)) {
             results =
-                    expression.computeFromLeaves(node -> node instanceof InputNode ? currentEntries : null, entryCount);
+                    expression.computeFromLeaves(node -> findLeafValues(node, currentEntries, entryCount), entryCount);
         }
         return results;
+    }
+
+    /** A subexpression of several expressions, such as the row of a visit, is computed for the entries once. */
+    private @Nullable ColumnVector findLeafValues(Node node, ColumnVector currentEntries, int entryCount) {
+        if (node != expression
+                && node.referenceCount > 1
+                && node instanceof KernelNode kernel
+                && kernel.dictionaryResults != null) {
+            return kernel.dictionaryResults.findResults(currentEntries, entryCount, entryCount);
+        }
+        return node instanceof InputNode ? currentEntries : null;
     }
 
     void clearResults() {
