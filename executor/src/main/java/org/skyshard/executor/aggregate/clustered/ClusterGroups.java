@@ -31,9 +31,11 @@ record ClusterGroups(
 
     static ClusterGroups createFromDivision(ClusterDivider.Division division, ArrayLease lease) {
         Segments segments = division.segments();
-        int[] starts = lease.takeInts(segments.count());
-        int[] ends = lease.takeInts(segments.count());
-        for (int segment = 0; segment < segments.count(); segment++) {
+        boolean isInOrder = Indexes.isIdentity(division.segmentGroups());
+        int[] starts = isInOrder ? segments.offsets() : lease.takeInts(segments.count());
+        int[] ends =
+                isInOrder ? lease.copyInts(segments.offsets(), 1, segments.count()) : lease.takeInts(segments.count());
+        for (int segment = 0; !isInOrder && segment < segments.count(); segment++) {
             starts[division.segmentGroups()[segment]] = segments.offsets()[segment];
             ends[division.segmentGroups()[segment]] = segments.offsets()[segment + 1];
         }

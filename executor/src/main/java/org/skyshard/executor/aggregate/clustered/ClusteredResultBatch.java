@@ -14,6 +14,7 @@ import org.skyshard.executor.aggregate.accumulator.StateDefinition;
 import org.skyshard.executor.aggregate.input.Indexes;
 import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.input.Segments;
+import org.skyshard.executor.aggregate.range.FrameSums;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.RowBatch.Runs;
@@ -21,11 +22,15 @@ import org.skyshard.executor.operator.RowSelection;
 import org.skyshard.executor.operator.Selection;
 import org.skyshard.executor.operator.SubsetRowBatch;
 import org.skyshard.plan.AggregateCall;
+import org.skyshard.plan.AggregateFunction;
 
 /** The groups of a batch of whole clusters. It is valid as long as the input batch and the lease are. */
 final class ClusteredResultBatch extends ResultBatch {
     /** Up to this share of the rows, listing those of the requested groups costs less than aggregating all. */
     private static final double MAXIMUM_SUBSET_FRACTION = 0.15;
+
+    /** Up to this mean size, a scalar pass over the rows costs less than an exact sum for each group. */
+    private static final int MAXIMUM_SHORT_GROUP_SIZE = 32;
 
     private final AggregateLayout layout;
     private final int clusteredColumn;
@@ -84,6 +89,10 @@ final class ClusteredResultBatch extends ResultBatch {
             if (RealPercentiles.supportsCall(layout.getCall(index), input, groups.count())) {
                 return selectPercentiles(definition, layout.getCall(index), rows);
             }
+            ColumnVector sums = sumShortGroups(definition, layout.getCall(index), rows);
+            if (sums != null) {
+                return sums;
+            }
             List<ColumnVector> arguments = definition.getArguments(input);
             long[] valid = definition.applyFilter(input, groups.rows(), lease);
             if (definition.isDistinct()) {
@@ -101,6 +110,30 @@ final class ClusteredResultBatch extends ResultBatch {
         return IntStream.range(0, layout.getOutputColumnCount())
                 .allMatch(column ->
                         layout.isConstantInGroup(column) || accumulators[layout.getStateIndex(column)] != null);
+    }
+
+    /** Returns null unless the call is the only one of its state, and {@link FrameSums} is faster than an accumulator. */
+    private @Nullable ColumnVector sumShortGroups(StateDefinition definition, AggregateCall call, Selection subset) {
+        if (groups.rows().getCount() > (long) MAXIMUM_SHORT_GROUP_SIZE * groups.count()
+                || definition.getCalls().size() > 1
+                || !FrameSums.supportsCall(call, input)) {
+            return null;
+        }
+        int count = subset.getCount();
+        boolean isComplete = count == groups.count();
+        return FrameSums.computeSums(
+                input.getColumn(call.getArgumentColumns(0)),
+                call.getFunction() == AggregateFunction.AVG,
+                groups.rows(),
+                definition.applyFilter(input, groups.rows(), lease),
+                isComplete
+                        ? groups.starts()
+                        : Indexes.gatherElements(groups.starts(), subset.getRows(), count, lease.takeInts(count)),
+                isComplete
+                        ? groups.ends()
+                        : Indexes.gatherElements(groups.ends(), subset.getRows(), count, lease.takeInts(count)),
+                count,
+                lease);
     }
 
     private ColumnVector selectPercentiles(StateDefinition definition, AggregateCall call, Selection subset) {

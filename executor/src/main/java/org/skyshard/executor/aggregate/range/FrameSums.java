@@ -14,15 +14,20 @@ import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.executor.aggregate.input.Addends;
 import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.input.LaneMasks;
+import org.skyshard.executor.aggregate.input.RealValues;
 import org.skyshard.executor.aggregate.input.ValueKernels;
 import org.skyshard.executor.aggregate.state.SumKernels;
 import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.plan.AggregateCall;
+import org.skyshard.plan.AggregateFunction;
+import org.skyshard.plan.ValueType;
 
 /**
- * SUM and AVG of a REAL or DOUBLE column over window frames, from prefix sums and without a state for each row. Each value is split into two
+ * SUM and AVG of a REAL or DOUBLE column over window frames or short groups, from prefix sums and without a state for each. Each value is split into two
  * digits that are so short that a frame's sum of either is an exact double. The results are therefore rounded once, as an accumulator's are.
  */
-final class FrameSums {
+public final class FrameSums {
     /** Bounds the magnitude of a frame's sum of digits. {@link #computeMeans} needs both sums to span less than 104 bits. */
     private static final int MAXIMUM_SUM_BITS = 51;
 
@@ -50,13 +55,32 @@ final class FrameSums {
         lowSums = lease.takeLongs(count);
     }
 
-    /** Returns the result of each position's frame over the positions in {@code valid}, or null if the magnitudes have too wide a range. */
-    static @Nullable ColumnVector computeSums(
-            ColumnVector column, boolean isMean, InputRows rows, long[] valid, Ranges frames, ArrayLease lease) {
+    public static boolean supportsCall(AggregateCall call, RowBatch batch) {
+        return (call.getFunction() == AggregateFunction.SUM || call.getFunction() == AggregateFunction.AVG)
+                && call.getResultType() == ValueType.DOUBLE
+                && !call.getDistinct()
+                && !call.hasStateColumn()
+                && batch.findIndicator(call.getArgumentColumns(0)) == null
+                && RealValues.isSupported(batch.getColumn(call.getArgumentColumns(0)));
+    }
+
+    /**
+     * Returns the result of the positions {@code [starts[i], ends[i])} that are in {@code valid}, for each i below {@code frameCount}, or null if the
+     * magnitudes have too wide a range. It clears the NULL positions in {@code valid}.
+     */
+    public static @Nullable ColumnVector computeSums(
+            ColumnVector column,
+            boolean isMean,
+            InputRows rows,
+            long[] valid,
+            int[] starts,
+            int[] ends,
+            int frameCount,
+            ArrayLease lease) {
         try (ArrayLease temporary = new ArrayLease()) {
             Addends addends =
                     Addends.gatherComponents(column, rows, valid, temporary).getFirst();
-            int countBits = Integer.SIZE - Integer.numberOfLeadingZeros(findMaximumWidth(frames));
+            int countBits = Integer.SIZE - Integer.numberOfLeadingZeros(findMaximumWidth(starts, ends, frameCount));
             int digitBits = Math.min(MAXIMUM_SUM_BITS, Long.SIZE - 2 - countBits) - countBits;
             int highExponent = (addends.bound() == 0 ? 0 : Math.getExponent(addends.bound()) + 1) - digitBits;
             if (Double.isInfinite(addends.bound()) || highExponent - digitBits > addends.unitExponent()) {
@@ -66,15 +90,14 @@ final class FrameSums {
                     new FrameSums(rows.getCount(), countBits, highExponent, highExponent - digitBits, temporary);
             sums.splitValues(addends, valid);
             sums.sumPrefixes();
-            return new DoubleColumn(sums.sumFrames(frames, isMean, lease.takeDoubles(rows.getCount()), temporary));
+            return new DoubleColumn(
+                    sums.sumFrames(starts, ends, frameCount, isMean, lease.takeDoubles(frameCount), temporary));
         }
     }
 
-    private static int findMaximumWidth(Ranges frames) {
-        int[] starts = frames.starts();
-        int[] ends = frames.ends();
+    private static int findMaximumWidth(int[] starts, int[] ends, int frameCount) {
         int width = 1;
-        for (int i = 0; i < starts.length; i++) {
+        for (int i = 0; i < frameCount; i++) {
             width = Math.max(width, ends[i] - starts[i]);
         }
         return width;
@@ -112,14 +135,15 @@ final class FrameSums {
         }
     }
 
-    private double[] sumFrames(Ranges frames, boolean isMean, double[] results, ArrayLease lease) {
+    private double[] sumFrames(
+            int[] starts, int[] ends, int frameCount, boolean isMean, double[] results, ArrayLease lease) {
         long[] highs = lease.takeLongs(BLOCK_LENGTH);
         long[] lows = lease.takeLongs(BLOCK_LENGTH);
         double[] errors = lease.takeDoubles(BLOCK_LENGTH);
         double[] rowCounts = lease.takeDoubles(BLOCK_LENGTH);
-        for (int first = 0; first < count; first += BLOCK_LENGTH) {
-            int length = Math.min(BLOCK_LENGTH, count - first);
-            subtractPrefixes(frames.starts(), frames.ends(), first, length, highs, lows);
+        for (int first = 0; first < frameCount; first += BLOCK_LENGTH) {
+            int length = Math.min(BLOCK_LENGTH, frameCount - first);
+            subtractPrefixes(starts, ends, first, length, highs, lows);
             joinDigits(highs, lows, length, results, first, errors, rowCounts);
             if (isMean) {
                 computeMeans(results, first, length, errors, rowCounts);

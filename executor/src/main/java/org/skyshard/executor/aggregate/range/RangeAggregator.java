@@ -194,8 +194,7 @@ public final class RangeAggregator {
     private @Nullable ColumnVector aggregateWithoutStates(RowBatch batch, int[] rows, Ranges frames, ArrayLease lease) {
         AggregateFunction function = call.getFunction();
         boolean isExtremum = function == AggregateFunction.MIN || function == AggregateFunction.MAX;
-        boolean isSum = function == AggregateFunction.SUM || function == AggregateFunction.AVG;
-        if ((!isExtremum && !isSum) || call.hasStateColumn()) {
+        if (isExtremum ? call.hasStateColumn() : !FrameSums.supportsCall(call, batch)) {
             return null;
         }
         ColumnVector column = batch.getColumn(call.getArgumentColumns(0));
@@ -206,7 +205,15 @@ public final class RangeAggregator {
         long[] valid = definition.applyFilter(batch, input, lease);
         return isExtremum
                 ? FrameExtrema.computeExtrema(column, function == AggregateFunction.MIN, input, valid, frames, lease)
-                : FrameSums.computeSums(column, function == AggregateFunction.AVG, input, valid, frames, lease);
+                : FrameSums.computeSums(
+                        column,
+                        function == AggregateFunction.AVG,
+                        input,
+                        valid,
+                        frames.starts(),
+                        frames.ends(),
+                        input.getCount(),
+                        lease);
     }
 
     /** Returns true if the positions form segments, and each frame is a prefix of its position's segment. */

@@ -84,7 +84,14 @@ class FrameSumsTest {
         try (ArrayLease lease = new ArrayLease()) {
             InputRows rows = InputRows.createFromSelection(RowSelection.createAll(ROW_COUNT), ROW_COUNT);
             ColumnVector results = FrameSums.computeSums(
-                    new DoubleColumn(values), isMean, rows, rows.createValidBitmap(lease), frames, lease);
+                    new DoubleColumn(values),
+                    isMean,
+                    rows,
+                    rows.createValidBitmap(lease),
+                    frames.starts(),
+                    frames.ends(),
+                    ROW_COUNT,
+                    lease);
             return results == null ? null : Arrays.copyOf(((DoubleColumn) results).values(), ROW_COUNT);
         }
     }
