@@ -3,7 +3,7 @@
 ## Problem
 Scans of long light curves are limited by the processors, and the goal was twice the scans per hour of 68db5a18 on templates that no tuning has seen.
 [Generated loops](generated-loops.md) did not gain that. This attempt looked for the shapes that cost most, and for costs that all scans have.
-**The goal was missed.** Several shapes take a third to two thirds of their time, but a list of different shapes takes only about 5% less.
+**The goal was missed.** Several shapes take a third to two thirds of their time, but a list of different shapes takes only about 9% less.
 
 ## Method
 64 scans of different shapes were model-written before the executor was read, and split at random: one half for tuning, and one only for reporting.
@@ -37,7 +37,16 @@ Not measured by themselves: one sort for all percentiles of short groups, and a 
 `FrameSums` rounds a mean once with two divisions. If `s + e` is the exact sum and `q` the rounded `s / n`, then `s - q n + e` is exact, and too short for its quotient to round onto a midpoint.
 That needs the sum to span under 104 bits. A batch with a wider range takes the accumulators.
 
-RESULTS
+## Whole lists on one thread
+Time after these changes over time before, in each round. The rows marked * lack the sums of short groups.
+
+| list | ratios |
+| --- | --- |
+| the 32 scans for reporting | 0.98, 0.90, 0.90, 0.91 |
+| the same *; with AVX2 * | 0.98, 0.97, 0.98; 0.92, 0.95, 0.98, 0.96 |
+| the same, each alone * | 0.98, 0.99, 0.97 |
+| the same and 80 `science` scans, at 50 detections for each object | 0.97, 0.96, 0.99, 1.01 |
+| 80 `science` scans of wide rows * | 1.00, 1.01, 1.00 |
 
 ## On a cluster
 A default cluster on 32 cores (Zen 3, AVX2) had 64,000 objects, or 80 million cached detections. The second build also has all other changes up to "Sum short groups of a light curve without accumulators".
@@ -51,7 +60,7 @@ The second run of each build waited 200 to 350 processor seconds for the host, a
 | `science`, 400 | 248, 186, 304 | 292, 248, 303 | 1.18 | 1,637, 2,030, 1,487 | 1,582, 1,703, 1,505 |
 | `science`, 80 | 207, 195, 213 | 221, 162, 210 | 1.01 | 412, 443, 393 | 397, 442, 395 |
 
-The best run of 68db5a18 gives the safer ratios: 1.07 and 1.04 for `held-out`, and none for `science`. The held-out templates were not profiled.
+The best run of 68db5a18 gives the safer ratios: 1.07 and 1.04 for `held-out`, and none for `science`. The held-out templates were not profiled. AVX-512 and the ratios to DuckDB and ClickHouse were not measured on a cluster.
 
 ## Tried without gain
 None of these was committed.
