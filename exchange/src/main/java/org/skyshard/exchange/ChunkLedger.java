@@ -1,6 +1,5 @@
 package org.skyshard.exchange;
 
-import com.google.common.collect.Collections2;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,13 +13,11 @@ import org.roaringbitmap.RoaringBitmap;
  * @param <P> a partial result, or a reference to one
  */
 public final class ChunkLedger<P> {
-    private record Entry<P>(RoaringBitmap units, P partial) {}
-
     private final RoaringBitmap plannedUnits;
     private final RoaringBitmap acceptedUnits = new RoaringBitmap();
 
     /** By their least unit. */
-    private final Map<Integer, Entry<P>> entries = new LinkedHashMap<>();
+    private final Map<Integer, P> partials = new LinkedHashMap<>();
 
     public ChunkLedger(RoaringBitmap plannedUnits) {
         this.plannedUnits = plannedUnits.clone();
@@ -31,15 +28,15 @@ public final class ChunkLedger<P> {
         if (units.isEmpty() || !plannedUnits.contains(units) || RoaringBitmap.intersects(acceptedUnits, units)) {
             return false;
         }
-        acceptedUnits.or(units);
-        entries.put(units.first(), new Entry<>(units.clone(), partial));
+        UnitSets.addUnits(acceptedUnits, units);
+        partials.put(units.first(), partial);
         return true;
     }
 
     /** Removes the partial that was accepted with exactly these units. */
     public void remove(RoaringBitmap units) {
-        acceptedUnits.andNot(
-                Objects.requireNonNull(entries.remove(units.first())).units());
+        Objects.requireNonNull(partials.remove(units.first()));
+        acceptedUnits.andNot(units);
     }
 
     public boolean isComplete() {
@@ -64,6 +61,6 @@ public final class ChunkLedger<P> {
 
     /** Returns the accepted partials in the order of their acceptance. */
     public List<P> getPartials() {
-        return List.copyOf(Collections2.transform(entries.values(), Entry::partial));
+        return List.copyOf(partials.values());
     }
 }

@@ -17,6 +17,11 @@ public final class UnitSets {
         return UnsafeByteOperations.unsafeWrap(buffer.array());
     }
 
+    /** As {@code target.or(units)}, which would merge all of a sparse {@code target} for the few units of one task. */
+    public static void addUnits(RoaringBitmap target, RoaringBitmap units) {
+        units.forEach((int unit) -> target.add(unit));
+    }
+
     /** An absent field is the empty set. */
     public static RoaringBitmap decode(ByteString bytes) {
         RoaringBitmap units = new RoaringBitmap();

@@ -9,6 +9,7 @@ import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.schedule.UnitAssigner.Assignment;
 import org.skyshard.exchange.ChunkLedger;
+import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.plan.Stages;
@@ -296,7 +297,7 @@ final class TaskDispatcher {
             counters.add(
                     stage.isChunkStage() ? "rerun_chunks" : "rerun_partitions",
                     RoaringBitmap.andCardinality(stage.startedUnits, units));
-            stage.startedUnits.or(units);
+            UnitSets.addUnits(stage.startedUnits, units);
             Task task = new Task(stage, nodeId, units, environment.getNanos());
             if (stage.isChunkStage() && !query.interactive()) {
                 ChunkReplicas replicas = query.getSource(stage).replicas();
