@@ -18,11 +18,7 @@ public record ChunkTransfers(Map<String, RoaringBitmap> chunksByPeer, boolean la
     /** A transfer takes this long, and starts a task for each scan. */
     private static final long TRANSFER_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
-    /** The coordinator's part of each such task. */
-    private static final long DISPATCH_NANOS_PER_SCAN = TimeUnit.MICROSECONDS.toNanos(500);
-
-    /** The peer's part: creating and sealing the operators. All its scan threads share that work. */
-    private static final long EXECUTION_NANOS_PER_SCAN = TimeUnit.MICROSECONDS.toNanos(5500);
+    private static final long TRANSFER_NANOS_PER_SCAN = TimeUnit.MILLISECONDS.toNanos(6);
 
     /** A worker first finishes the chunk read that it has begun. */
     private static final double OPEN_CHUNK_SHARE = 0.5;
@@ -56,13 +52,12 @@ public record ChunkTransfers(Map<String, RoaringBitmap> chunksByPeer, boolean la
         RoaringBitmap pending = request.pendingChunks.clone();
         int openCount = convoy.openChunkReads.isEmpty() ? 0 : 1;
         double lagNanos = (openCount + pending.getCardinality()) * nanosPerChunk;
-        long nanosPerScan = DISPATCH_NANOS_PER_SCAN + EXECUTION_NANOS_PER_SCAN / convoy.threadCount;
         Queue<Slot> slots = new PriorityQueue<>(Comparator.comparingDouble(Slot::finishNanos));
         for (Peer peer : peers) {
             slots.add(new Slot(
                     peer,
                     TRANSFER_NANOS
-                            + nanosPerScan * convoy.requests.size()
+                            + TRANSFER_NANOS_PER_SCAN * convoy.requests.size()
                             + addedNanos
                             + (OPEN_CHUNK_SHARE + peer.reservedChunkCount + 1) * peer.nanosPerChunk));
         }

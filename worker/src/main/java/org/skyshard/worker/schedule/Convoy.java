@@ -30,7 +30,6 @@ final class Convoy {
     private static final double OUTLIER_WEIGHT = 0.25;
 
     final ConvoyKey key;
-    final int threadCount;
     /** The requests with pending chunks. */
     final List<ScanRequest> requests = new ArrayList<>();
     /** Loaded segments that have slices to start, oldest first. */
@@ -49,6 +48,7 @@ final class Convoy {
     /** Whether the requests or their chunks have changed since the last search for narrow ones. */
     boolean changed;
 
+    private final int threadCount;
     private final OutlierDetector outliers;
     private final long creationNanos;
     private int requiredCachedSegmentCount = 1;

@@ -56,27 +56,6 @@ class ChunkTransfersTest {
         assertThat(transfers.lasting()).isFalse();
     }
 
-    @Test
-    void movesTheChunksOfManyScansAtAShorterLagIfTheWorkersHaveManyThreads() {
-        assertThat(countChunksMovedForManyScans(1)).isZero();
-        assertThat(countChunksMovedForManyScans(11)).isBetween(2, 8);
-    }
-
-    /** The worker lags by 600 ms. */
-    private static int countChunksMovedForManyScans(int threadCount) {
-        Convoy convoy = new Convoy(KEY, threadCount, 0);
-        for (int index = 0; index < 200; index++) {
-            ScanRequest request = new ScanRequest(KEY, List.of(), 0);
-            request.addChunks(RoaringBitmap.bitmapOfRange(0, 20));
-            convoy.addRequest(request, 0);
-        }
-        return ChunkTransfers.planTransfers(
-                        convoy, convoy.requests.getFirst(), NONE, List.of(new Peer("peer", ALL, 30e6, 0)), 0, 30e6)
-                .chunksByPeer()
-                .getOrDefault("peer", NONE)
-                .getCardinality();
-    }
-
     private static ChunkTransfers planTransfers(
             ConvoyKey key, int chunkCount, double nanosPerChunk, RoaringBitmap foreignChunks, Peer... peers) {
         Convoy convoy = new Convoy(key, 1, 0);
