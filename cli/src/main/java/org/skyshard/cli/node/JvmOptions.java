@@ -73,6 +73,11 @@ public final class JvmOptions {
             // again.
             options.add("-XX:MaxHeapFreeRatio=100");
         }
+        if (role == NodeRole.COORDINATOR) {
+            // What survives one young collection is the state of running scans, which later ones would copy again while
+            // all lookups wait (journal/outside-the-passes.md).
+            options.add("-XX:MaxTenuringThreshold=0");
+        }
         // Nearly halves the optimizing compiler's time (journal/cold-start.md). It also compiles each vector loop by
         // itself: inlined into a caller, a loop can exceed the compiler's node limit, and then allocates its vectors
         // (journal/aggregation-speed.md).
