@@ -111,7 +111,10 @@ def main() -> None:
     scan_count = arguments.scans * arguments.repetitions
     elapsed_seconds = sum(report["scan_seconds"] for report in reports)
     core_count = sum(report["counters"]["cpu_nanos"] for report in reports) / 1e9 / elapsed_seconds
-    print(f"{arguments.templates}, {arguments.concurrency} at once: {3600 * scan_count / elapsed_seconds:.0f} scans/h on {core_count:.1f} cores; ms/scan:")
+    row_bytes = sum(report["counters"]["scan_bytes_read"] / report["detection_count"] for report in reports) / arguments.repetitions
+    p99_millis = max((float(millis["p99"]) for report in reports for millis in report["interactive_millis"].values()), default=0)
+    print(f"{arguments.templates}, {arguments.concurrency} at once: {3600 * scan_count / elapsed_seconds:.0f} scans/h on {core_count:.1f} cores,"
+          f" {row_bytes:.0f} bytes/detection, worst p99 {p99_millis:.0f} ms; ms/scan:")
     print_table(seconds, scan_count)
     if arguments.timeline:
         print_timeline(nodes, lambda: run_list(arguments.repetitions + 1, arguments.scans))
