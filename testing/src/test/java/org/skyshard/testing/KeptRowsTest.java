@@ -125,6 +125,32 @@ class KeptRowsTest {
                 .isEqualTo(0.0);
     }
 
+    @Test
+    void skipsTheSecondPassOfAMedianThatItsSampleBrackets() throws IOException {
+        String id = submitJob(createMedianQuery("FROM detection"));
+
+        assertThat(fetchValue(id)).isEqualTo(computeMedian(_ -> true));
+        assertThat(readProgress(id).at("/counters/skipped_scans").asLong()).isOne();
+    }
+
+    /** The sample has few of the selected visits. */
+    @Test
+    void runsTheSecondPassOfAMedianThatItsSampleMisses() throws IOException {
+        String id = submitJob(createMedianQuery("FILTER (WHERE MOD(visit_id, 2000) = 1) FROM detection"));
+
+        assertThat(fetchValue(id)).isEqualTo(computeMedian(row -> row.visitId() % 2000 == 1));
+        assertThat(readProgress(id).at("/counters/skipped_scans").asLong()).isZero();
+    }
+
+    @Test
+    void skipsAScanThatJoinsNoRows() throws IOException {
+        String id = submitJob(
+                "SELECT COUNT(*) FROM detection WHERE visit_id IN (SELECT tract FROM object WHERE SIN(ra) > 1.5 - COS(dec) / 4 GROUP BY 1)");
+
+        assertThat(fetchValue(id)).isZero();
+        assertThat(readProgress(id).at("/counters/skipped_scans").asLong()).isOne();
+    }
+
     private static boolean isSelected(Row row) {
         return row.visitId() % 50 == 0;
     }

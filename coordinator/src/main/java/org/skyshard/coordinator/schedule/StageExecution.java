@@ -275,6 +275,20 @@ final class StageExecution {
         return ledgerVersion;
     }
 
+    /** Accepts all unassigned chunks as an empty partial, and returns true, if they need the rows of an empty input. Requires complete inputs. */
+    boolean skipScanWithoutInput() {
+        for (StageExecution input : inputs) {
+            if (input.rowCount == 0
+                    && isChunkStage()
+                    && RequiredInputs.findStageIds(stage.getRoot()).contains(input.id)) {
+                RoaringBitmap chunks = getUnassignedUnits();
+                skipChunks(chunks);
+                return !chunks.isEmpty();
+            }
+        }
+        return false;
+    }
+
     /** Accepts, as an empty partial, the chunks for which a routed input has no row. Requires complete inputs. */
     void skipUnroutedChunks() {
         for (RoutedInput routed : Stages.getRoutedInputs(stage)) {
@@ -283,11 +297,15 @@ final class StageExecution {
                     .filter(input -> input.id == routed.getStage())
                     .flatMap(input -> input.getOutput().stream())
                     .forEach(partial -> chunks.andNot(UnitSets.decode(partial.getRoutedChunks())));
-            if (!chunks.isEmpty()) {
-                accept(
-                        chunks,
-                        Partial.newBuilder().setUnits(UnitSets.encode(chunks)).build());
-            }
+            skipChunks(chunks);
+        }
+    }
+
+    private void skipChunks(RoaringBitmap chunks) {
+        if (!chunks.isEmpty()) {
+            accept(
+                    chunks,
+                    Partial.newBuilder().setUnits(UnitSets.encode(chunks)).build());
         }
     }
 

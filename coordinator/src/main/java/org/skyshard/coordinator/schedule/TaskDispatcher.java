@@ -57,6 +57,7 @@ final class TaskDispatcher {
         if (stage.blocked && !query.interactive() && !isRetryDue(stage)) {
             return;
         }
+        counters.add("skipped_scans", stage.skipScanWithoutInput() ? 1 : 0);
         stage.skipUnroutedChunks();
         RoaringBitmap units = stage.getUnassignedUnits();
         boolean isLookup = query.interactive()

@@ -5,13 +5,8 @@ import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNumericLiteral;
-import org.skyshard.common.schema.TableKind;
-import org.skyshard.plan.Function;
-import org.skyshard.plan.ValueType;
+import org.skyshard.planner.logical.BlockSamples;
 import org.skyshard.planner.logical.Relation;
-import org.skyshard.planner.scalar.Call;
-import org.skyshard.planner.scalar.Column;
-import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.typing.InvalidCallException;
 import org.skyshard.planner.typing.Literals;
 
@@ -19,12 +14,6 @@ import org.skyshard.planner.typing.Literals;
 final class SampleBinder {
     /** A smaller sample gets smaller blocks, and so reads more than its share. */
     private static final int MINIMUM_BLOCK_COUNT = 16;
-
-    /** One page. Another value would change only the efficiency. */
-    private static final int PARENT_BLOCK_ROW_COUNT = 1024;
-
-    /** Eight pages, because a scan extends a block to whole parents, which adds a page at each end. */
-    private static final int CHILD_BLOCK_ROW_COUNT = 32_768;
 
     private SampleBinder() {}
 
@@ -49,15 +38,7 @@ final class SampleBinder {
         long blockRowCount = Integer.highestOneBit(Math.clamp(
                 (long) (fraction * (double) scan.table().rowCount() / MINIMUM_BLOCK_COUNT),
                 1,
-                scan.table().kind() == TableKind.CHILD ? CHILD_BLOCK_ROW_COUNT : PARENT_BLOCK_ROW_COUNT));
-        Column rowId = new Column(ValueType.BIGINT);
-        Call condition = Call.of(
-                Function.IN_SAMPLE,
-                ValueType.BOOLEAN,
-                rowId,
-                Constant.of(seed),
-                Constant.of(fraction),
-                Constant.of(blockRowCount));
-        return new BoundQuery(new Relation.Filter(scan.addRowId(rowId), condition), table.fields());
+                BlockSamples.getEfficientBlockRowCount(scan.table())));
+        return new BoundQuery(BlockSamples.sampleScan(scan, seed, fraction, blockRowCount), table.fields());
     }
 }

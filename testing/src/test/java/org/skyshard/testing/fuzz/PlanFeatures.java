@@ -6,10 +6,12 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 import org.skyshard.plan.Aggregate;
 import org.skyshard.plan.AggregateCall;
+import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.KeptRows;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.plan.ScanConstraint;
+import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
 import org.skyshard.plan.WindowCall;
 
@@ -59,6 +61,10 @@ final class PlanFeatures {
         List<ScanConstraint> constraints = plan.getStagesList().stream()
                 .flatMap(stage -> stage.getConstraintsList().stream())
                 .toList();
+        counts.merge(
+                "percentile bracket",
+                plan.getStagesList().stream().anyMatch(PlanFeatures::samplesPercentiles) ? 1 : 0,
+                Integer::sum);
         counts.merge("index lookup", constraints.stream().anyMatch(ScanConstraint::hasKeys) ? 1 : 0, Integer::sum);
         counts.merge(
                 "index routing",
@@ -72,6 +78,12 @@ final class PlanFeatures {
 
     Map<String, Integer> getCounts() {
         return counts;
+    }
+
+    private static boolean samplesPercentiles(Stage stage) {
+        return stage.getConstraintsList().stream().anyMatch(ScanConstraint::hasSample)
+                && stage.getRoot().getAggregate().getCallsList().stream()
+                        .anyMatch(call -> call.getFunction() == AggregateFunction.PERCENTILE_LOWER_BOUND);
     }
 
     private static boolean isDenseRank(PlanNode node) {
