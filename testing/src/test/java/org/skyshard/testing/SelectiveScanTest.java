@@ -66,6 +66,14 @@ class SelectiveScanTest {
                 new SelectiveQuery(
                         "detection AS d WHERE MOD(d.flux, 400009) = 5 AND MOD(d.x + d.y + d.sky, 999) <> 1", 0.3),
                 new SelectiveQuery("detection AS d JOIN TAP_UPLOAD.ids AS u ON u.id = d.object_id", 0.05),
+                new SelectiveQuery(
+                        "object AS o LEFT JOIN detection AS d ON d.object_id = o.object_id AND d.visit_id = 4007",
+                        0.08),
+                new SelectiveQuery(OBJECT_JOIN + "o.color > (SELECT MAX(color) - 5 FROM object)", 0.02),
+                new SelectiveQuery(
+                        OBJECT_JOIN
+                                + "((MOD(o.color * 7, 997) = 5 AND d.x > 9) OR (MOD(o.color, 1999) = 3 AND d.y > 9))",
+                        0.03),
                 // These reject too little, and cost only their trials.
                 new SelectiveQuery("detection AS d WHERE MOD(d.flux, 3) = 1", 1.1),
                 new SelectiveQuery(OBJECT_JOIN + "MOD(o.color, 3) <> 1", 1.1));

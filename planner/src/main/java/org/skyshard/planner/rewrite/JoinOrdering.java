@@ -17,6 +17,7 @@ import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 
@@ -160,7 +161,7 @@ final class JoinOrdering {
         if (ChunkLocality.isOverlapJoin(join, condition, chunkMaps)) {
             return Locality.OVERLAP;
         }
-        if (condition.isProduct()) {
+        if (condition.isProduct() && !isScalarFilter(join)) {
             return Locality.PRODUCT;
         }
         return ChunkLocality.isParentKeyJoin(join, condition)
@@ -168,6 +169,20 @@ final class JoinOrdering {
                         || isBroadcastable(join.right())
                 ? Locality.NO_SHUFFLE
                 : Locality.SHUFFLE;
+    }
+
+    /** A comparison with a scalar subquery is a filter, which should precede the joins of the table that it restricts. */
+    private static boolean isScalarFilter(Relation.Join join) {
+        return !join.condition().equals(Constant.TRUE)
+                && join.getInputs().stream().anyMatch(JoinOrdering::hasOneRow);
+    }
+
+    private static boolean hasOneRow(Relation relation) {
+        return switch (relation) {
+            case Relation.Project project -> hasOneRow(project.input());
+            case Relation.Aggregate aggregate -> aggregate.keys().isEmpty();
+            default -> false;
+        };
     }
 
     private boolean isBroadcastable(Relation relation) {

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.plan.Function;
@@ -144,6 +145,7 @@ final class PredicatePushdown {
         List<Scalar> inferred = new ArrayList<>();
         List<Column> columns = input.getColumns();
         for (Scalar conjunct : condition) {
+            inferDisjunction(join, conjunct, columns).ifPresent(inferred::add);
             // Without NULL and sentinel parent IDs, grouping by the parent ID is chunk-local.
             Call equality = Scalars.matchCall(conjunct, Function.EQUAL);
             for (Scalar operand : equality == null ? List.<Scalar>of() : equality.arguments()) {
@@ -163,6 +165,23 @@ final class PredicatePushdown {
         }
         inferred.addAll(inferEqualities(input, condition));
         return inferred;
+    }
+
+    /** From {@code (a AND x) OR (b AND y)}, where only a and b are conditions on {@code columns}, infers {@code a OR b}. */
+    private static Optional<Scalar> inferDisjunction(Relation.Join join, Scalar conjunct, List<Column> columns) {
+        Call disjunction = Scalars.matchCall(conjunct, Function.OR);
+        if (disjunction == null) {
+            return Optional.empty();
+        }
+        Set<Scalar> weakerTerms = new LinkedHashSet<>();
+        for (Scalar term : disjunction.arguments()) {
+            List<Scalar> kept = removeOver(join, new ArrayList<>(Scalars.getConjuncts(term)), columns);
+            if (kept.isEmpty()) {
+                return Optional.empty();
+            }
+            weakerTerms.add(Scalars.conjoin(kept));
+        }
+        return Optional.of(Scalars.disjoin(weakerTerms.toArray(Scalar[]::new)));
     }
 
     /** Returns true if the equality's other operand is no sentinel ID, and {@code input} has an operator that this can make chunk-local. */

@@ -34,6 +34,11 @@ public record SelectedRows(@Nullable RoaringBitmap parentRows, Map<String, BitSe
                 pages);
     }
 
+    /** Returns all parents with the same pages of {@code childTable}, whose filter has selected these rows. */
+    public SelectedRows includeAllParents(String childTable) {
+        return new SelectedRows(null, isEmpty() ? Map.of(childTable, new BitSet()) : childPages);
+    }
+
     /** Returns the same parents with all their child rows. */
     public SelectedRows includeAllChildren() {
         return new SelectedRows(parentRows, Map.of());

@@ -34,6 +34,9 @@ final class LateMaterialization {
     /** A scan that needs the shared pass for no chunk waits for none, and frees its slot. That is worth this cost, however little it adds to the pass. */
     private static final double MINIMUM_EXIT_VALUE = 1.0 / 16;
 
+    /** A first trial of this cost needs no allowance. That covers a file's value set, or a few columns of the parents of light curves. */
+    private static final double FREE_TRIAL_BYTES = 128 << 10;
+
     /** Up to this share of its bytes, a task is in the shared pass during its trials, which then delay it by nothing. */
     private static final double MAXIMUM_SPECULATIVE_SHARE = 0.5;
 
@@ -106,7 +109,9 @@ final class LateMaterialization {
                 exitValue,
                 byteShare > MAXIMUM_SPECULATIVE_SHARE
                         ? exitValue
-                        : PrefilterAccount.computeAllowance(exitValue * history.getChunkCount(), byteShare));
+                        : Math.max(
+                                FREE_TRIAL_BYTES / planner.getChunkBytes(),
+                                PrefilterAccount.computeAllowance(exitValue * history.getChunkCount(), byteShare)));
         return prefilters.isEmpty()
                 ? null
                 : new LateMaterialization(task, convoys, scans, columns, history, prefilters, planner.getChunkBytes());
@@ -174,11 +179,10 @@ final class LateMaterialization {
             double filterCost,
             Selection before,
             Selection after,
-            boolean isSelective) {
+            PrefilterAccount.Outcome outcome) {
         double exitValue = computeExitValue(scans, columns);
         queue.recordOutcome(
-                filterCost, computeChargedCost(before, exitValue) - computeChargedCost(after, exitValue), isSelective);
-        history.addUnsharedCost(filterCost);
+                filterCost, computeChargedCost(before, exitValue) - computeChargedCost(after, exitValue), outcome);
         selections.put(chunk, after);
         forwardChunks(RoaringBitmap.bitmapOf(chunk), after.rows.isEmpty() ? queues.size() : queues.indexOf(queue) + 1);
         dropChunk(queue, chunk);
@@ -211,7 +215,7 @@ final class LateMaterialization {
         }
         // Only now is it known whether the scan can leave the pass with all its chunks, including a few dense ones.
         if (queues.stream().allMatch(queue -> queue.startedChunks.isEmpty()) && !sharedChunks.isEmpty()) {
-            if (isWorthReadingAlone(history.getMeanUnsharedCost(), exitValue)) {
+            if (isWorthReadingAlone(history.getMeanRemainingCost(), exitValue)) {
                 readAlone(convoys.removeChunks(task.allRows, sharedChunks));
             } else {
                 selections.keySet().removeIf(sharedChunks::contains);
@@ -242,7 +246,7 @@ final class LateMaterialization {
             } else if (cost > MAXIMUM_UNSHARED_COST) {
                 selections.remove(chunk);
             }
-            history.addUnsharedCost(getSelection(chunk).cost);
+            history.addRemainingCost(getSelection(chunk).cost);
         }
         RoaringBitmap denseChunks = RoaringBitmap.andNot(chunks, sparseChunks);
         sharedChunks.or(denseChunks);

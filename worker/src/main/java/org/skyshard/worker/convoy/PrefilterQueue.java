@@ -58,8 +58,8 @@ final class PrefilterQueue {
         return chunks;
     }
 
-    void recordOutcome(double filterCost, double saving, boolean isSelective) {
+    void recordOutcome(double filterCost, double saving, PrefilterAccount.Outcome outcome) {
         cost.addSample(filterCost);
-        prefilter.account().recordRun(filterCost, saving, isSelective);
+        prefilter.account().recordRun(filterCost, saving, outcome);
     }
 }

@@ -10,6 +10,7 @@ import org.skyshard.storage.scan.ChunkScan;
 import org.skyshard.storage.scan.FilterScan;
 import org.skyshard.storage.scan.SelectedRows;
 import org.skyshard.worker.convoy.LateMaterialization.Selection;
+import org.skyshard.worker.prefilter.PrefilterAccount.Outcome;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -124,18 +125,22 @@ final class PrefilterRun implements AttachedScan {
                     chunk,
                     before.cost(),
                     after.cost());
-            state.finishPrefilter(queue, chunk, filterCostBytes / fullCostBytes, before, after, isSelective());
+            state.finishPrefilter(queue, chunk, filterCostBytes / fullCostBytes, before, after, getOutcome());
         } else {
             state.dropChunk(queue, chunk);
         }
     }
 
-    private boolean isSelective() {
-        return after.cost() <= before.cost() / 2
-                || isActive()
+    private Outcome getOutcome() {
+        if (after.cost() <= before.cost() / 2) {
+            return Outcome.NARROWED;
+        }
+        return isActive()
                         && passedRows.cardinality()
                                 < MAXIMUM_SELECTIVE_SHARE
-                                        * Objects.requireNonNull(filter).rowCount();
+                                        * Objects.requireNonNull(filter).rowCount()
+                ? Outcome.SELECTIVE
+                : Outcome.UNSELECTIVE;
     }
 
     private void narrowSelection(SelectedRows passed) {

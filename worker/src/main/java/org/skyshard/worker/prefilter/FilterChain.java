@@ -26,6 +26,8 @@ final class FilterChain {
     final Scan scan;
     /** Whether an operator above the chain has a condition, so that the stage's constraints may not hold for each of its rows. */
     final boolean precedesCondition;
+    /** Whether the stage also needs the parents for which the chain has no row, as on the right of an outer or anti join. */
+    final boolean optional;
 
     /** From the scan upward. Each is the first input of the next. */
     private final List<PlanNode> nodes = new ArrayList<>();
@@ -35,7 +37,8 @@ final class FilterChain {
     private final BitSet repeatableJoins = new BitSet();
 
     /** @param isRepeatable tests the right input of a join */
-    FilterChain(PlanNode top, boolean precedesCondition, Predicate<PlanNode> isRepeatable) {
+    FilterChain(PlanNode top, boolean precedesCondition, boolean optional, Predicate<PlanNode> isRepeatable) {
+        this.optional = optional;
         this.precedesCondition = precedesCondition;
         for (PlanNode node = top; ; node = node.getInputs(0)) {
             nodes.addFirst(node);

@@ -8,7 +8,7 @@ import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stages;
 
-/** Finds the chains of a stage that a parent row must pass: if one outputs no row of a parent or its children, neither does the stage. */
+/** Finds the chains of a stage. If one that is not optional outputs no row of a parent or its children, neither does the stage. */
 final class FilterChains {
     private final List<FilterChain> chains = new ArrayList<>();
     private final Predicate<PlanNode> isRepeatable;
@@ -25,27 +25,27 @@ final class FilterChains {
         if (root.getSort().getPartial()
                 && isChain(root.getInputs(0))
                 && Stages.streamNodes(root).noneMatch(Joins::isJoin)) {
-            finder.chains.add(new FilterChain(root, false, finder.isRepeatable));
+            finder.chains.add(new FilterChain(root, false, false, finder.isRepeatable));
         }
-        finder.addChains(root, false);
+        finder.addChains(root, false, false);
         return finder.chains;
     }
 
-    private void addChains(PlanNode node, boolean precedesCondition) {
+    private void addChains(PlanNode node, boolean precedesCondition, boolean optional) {
         if (isChain(node)) {
-            chains.add(new FilterChain(node, precedesCondition, isRepeatable));
+            chains.add(new FilterChain(node, precedesCondition, optional, isRepeatable));
             for (PlanNode link = node; !link.hasScan(); link = link.getInputs(0)) {
-                addRightChains(link);
+                addRightChains(link, optional);
             }
         } else if (isLeftRequired(node)) {
-            addChains(node.getInputs(0), precedesCondition || node.hasFilter() || Joins.isJoin(node));
-            addRightChains(node);
+            addChains(node.getInputs(0), precedesCondition || node.hasFilter() || Joins.isJoin(node), optional);
+            addRightChains(node, optional);
         }
     }
 
-    private void addRightChains(PlanNode node) {
-        if (node.getJoin().getParentKey() && Joins.dropsUnmatchedRows(node)) {
-            addChains(node.getInputs(1), true);
+    private void addRightChains(PlanNode node, boolean optional) {
+        if (node.getJoin().getParentKey()) {
+            addChains(node.getInputs(1), true, optional || !Joins.dropsUnmatchedRows(node));
         }
     }
 

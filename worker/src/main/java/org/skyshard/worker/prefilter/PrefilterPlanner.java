@@ -78,7 +78,10 @@ public final class PrefilterPlanner {
         this.demand = demand;
         stage = task.getStage();
         chunkBytes = estimateChunkBytes(demand);
-        chains = FilterChains.findChains(stage.getRoot(), this::isSmall);
+        chains = FilterChains.findChains(stage.getRoot(), this::isSmall).stream()
+                .filter(chain -> !chain.optional
+                        || (allowsSkippingRows(chain) && !chain.scan.getTable().equals(stage.getSliceTable())))
+                .toList();
     }
 
     /** Returns the cost of reading the stage's columns in an average chunk. */
@@ -231,12 +234,12 @@ public final class PrefilterPlanner {
                     FilterScan filter = candidate.readsDictionaries
                             ? scans.openDictionaryFilter(chunkId, table, candidate.columns.nextSetBit(0))
                             : scans.openColumnFilter(chunkId, table, filterDemand, rows);
-                    return skipsRows
-                            ? filter
-                            : new FilterScan(
-                                    filter.scan(),
-                                    filter.rowCount(),
-                                    filter.rowMapping().andThen(SelectedRows::includeAllChildren));
+                    if (candidate.chain.optional) {
+                        return filter.mapRows(passed -> scans.manifest().getRowCount(chunkId, table) == 0
+                                ? SelectedRows.ALL
+                                : passed.includeAllParents(table));
+                    }
+                    return skipsRows ? filter : filter.mapRows(SelectedRows::includeAllChildren);
                 },
                 fragment,
                 candidate.cost,

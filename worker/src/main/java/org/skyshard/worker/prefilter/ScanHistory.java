@@ -43,7 +43,7 @@ public final class ScanHistory {
     private final Map<PrefilterKey, PrefilterAccount> accounts = new HashMap<>();
     private int runningTaskCount;
     private int chunkCount;
-    private double unsharedCost;
+    private double remainingCost;
     private boolean planned;
 
     /** Returns true if no other task of the scan is running. */
@@ -62,13 +62,13 @@ public final class ScanHistory {
         return chunkCount;
     }
 
-    /** Adds to what the scan would have cost without the shared pass, relative to reading a whole chunk. */
-    public synchronized void addUnsharedCost(double cost) {
-        unsharedCost += cost;
+    /** Adds the cost of the rows that the prefilters have left in a chunk, relative to reading a whole chunk. */
+    public synchronized void addRemainingCost(double cost) {
+        remainingCost += cost;
     }
 
-    public synchronized double getMeanUnsharedCost() {
-        return unsharedCost / chunkCount;
+    public synchronized double getMeanRemainingCost() {
+        return remainingCost / chunkCount;
     }
 
     /** Returns false if an earlier task has planned the prefilters, and none of them remains. */
