@@ -146,8 +146,8 @@ class PlanShapeTest implements PlanningContext {
             Ch Ch P | CellExpand | SELECT a.ra FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.1
             Ch P | Aggregate FINAL | SELECT detection_id, COUNT(*) FROM detection GROUP BY 1
             C S Cr P | sampled by stage 1 | SELECT ra FROM object ORDER BY flux
-            C S C S | PERCENTILE_LOWER_BOUND | SELECT band, MEDIAN(flux) FROM detection GROUP BY band, MOD(visit_id, 10)
-            C S Ch Ph P S P S | PERCENTILE_LOWER_BOUND | SELECT band, MEDIAN(mjd) FROM detection GROUP BY band, MOD(visit_id, 10)
+            C S C S | PERCENTILE_LOWER_BOUND | SELECT band, MEDIAN(flux) FROM detection GROUP BY band, MOD(visit_id, 50)
+            C S Ch Ph P S P S | PERCENTILE_LOWER_BOUND | SELECT band, MEDIAN(mjd) FROM detection GROUP BY band, MOD(visit_id, 50)
             C S Ch C S S Ch Ph Ph P S P S P S | by a sample | SELECT band, MEDIAN(flux) FROM detection GROUP BY band
             C S | (streaming) | SELECT COUNT(DISTINCT object_id) FROM detection
             S C | Prune detection by 10 ID(s) | SELECT mjd FROM detection JOIN TAP_UPLOAD.targets USING (object_id)

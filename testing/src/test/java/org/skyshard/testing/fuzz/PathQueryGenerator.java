@@ -91,6 +91,17 @@ final class PathQueryGenerator {
             "SELECT COUNT(*), SUM(b.flux + b.ra) FROM object AS a JOIN object AS b ON " + DISTANCE
                     + " < 0.00001 WHERE MOD(a.tract, 7) = %1$d");
 
+    /** Percentiles of too many rows to keep, in groups that a sample may lack or that have no value. */
+    private static final List<String> PERCENTILE_QUERIES = List.of(
+            "SELECT COUNT(*), PERCENTILE_DISC(0.%1$d) WITHIN GROUP (ORDER BY flux) FROM detection",
+            "SELECT PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY detection_id), PERCENTILE_CONT(0.%1$d) WITHIN GROUP (ORDER BY mjd DESC) FROM detection",
+            "SELECT PERCENTILE_DISC(0) WITHIN GROUP (ORDER BY visit_id), PERCENTILE_DISC(0.99%1$d) WITHIN GROUP (ORDER BY ra DESC) FROM detection",
+            "SELECT PERCENTILE_DISC(0.%1$d) WITHIN GROUP (ORDER BY detector), MAX(ra) FROM detection GROUP BY MOD(detection_id, 2)",
+            "SELECT COUNT(*), PERCENTILE_DISC(0.%1$d) WITHIN GROUP (ORDER BY flux) FROM detection GROUP BY MOD(detection_id, 99%1$d) = 7",
+            "SELECT COUNT(*), MEDIAN(mjd) FILTER (WHERE detector > %1$d AND MOD(detection_id, 3%1$d) = 1) FROM detection GROUP BY detector > %1$d",
+            "SELECT COUNT(*), MEDIAN(d.mjd + v.mjd) FROM detection AS d LEFT JOIN visit AS v ON d.visit_id = v.visit_id AND v.visit_id > %1$d",
+            "SELECT COUNT(*), MAD(mjd + %1$d) FROM detection");
+
     private static final List<String> QUERIES =
             Stream.concat(CURVE_QUERIES.stream(), OTHER_QUERIES.stream()).toList();
 
@@ -103,6 +114,10 @@ final class PathQueryGenerator {
 
     static GeneratedQuery generateCurveQuery(FuzzCatalog catalog, Choices choices) {
         return fillTemplate(catalog, choices, CURVE_QUERIES);
+    }
+
+    static GeneratedQuery generatePercentileQuery(FuzzCatalog catalog, Choices choices) {
+        return fillTemplate(catalog, choices, PERCENTILE_QUERIES);
     }
 
     static GeneratedQuery generateSelectiveQuery(FuzzCatalog catalog, Choices choices) {
