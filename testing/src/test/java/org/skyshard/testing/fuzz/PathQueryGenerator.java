@@ -79,7 +79,7 @@ final class PathQueryGenerator {
             "SELECT d.detection_id, d.flux + d.flux_err + d.mjd FROM object AS o JOIN detection AS d ON d.object_id = o.object_id WHERE MOD(o.tract, 7) = %1$d AND MOD(d.detection_id, 101) = 3",
             "SELECT COUNT(d.detection_id), SUM(d.flux + d.flux_err + d.mjd) FROM object AS o LEFT JOIN detection AS d ON d.object_id = o.object_id AND d.visit_id = 4 WHERE MOD(o.tract, 7) = %1$d GROUP BY o.object_id",
             "SELECT o.object_id, d.flux + d.flux_err + d.mjd FROM object AS o LEFT JOIN detection AS d ON d.object_id = o.object_id AND d.visit_id = 3 * %1$d",
-            "SELECT o.object_id FROM object AS o WHERE NOT EXISTS (SELECT 1 FROM detection AS d WHERE d.object_id = o.object_id AND MOD(d.detection_id, 99%1$d) = 7 AND d.flux + d.flux_err + d.mjd > 0)",
+            "SELECT o.object_id, o.ra FROM object AS o WHERE NOT EXISTS (SELECT 1 FROM detection AS d WHERE d.object_id = o.object_id AND MOD(d.detection_id, 99%1$d) = 7 AND d.flux + d.flux_err + d.mjd > 0)",
             "SELECT o.object_id, s.x FROM object AS o LEFT JOIN (SELECT object_id, MAX(flux + flux_err + mjd) AS x FROM detection WHERE visit_id = 100%1$d GROUP BY object_id) AS s ON s.object_id = o.object_id",
             "SELECT d.detection_id, d.flux + d.flux_err + o.ra FROM detection AS d LEFT JOIN object AS o ON d.object_id = o.object_id AND MOD(o.tract, 7) = %1$d WHERE d.detector = 1",
             "SELECT d.detection_id, d.flux + d.flux_err + d.mjd FROM object AS o JOIN detection AS d ON d.object_id = o.object_id WHERE o.tract > (SELECT MAX(tract) - %1$d FROM object)",

@@ -181,8 +181,8 @@ final class LateMaterialization {
             Selection after,
             PrefilterAccount.Outcome outcome) {
         double exitValue = computeExitValue(scans, columns);
-        queue.recordOutcome(
-                filterCost, computeChargedCost(before, exitValue) - computeChargedCost(after, exitValue), outcome);
+        double saving = computeChargedCost(before, exitValue) - computeChargedCost(after, exitValue);
+        queue.recordOutcome(filterCost, saving, outcome);
         selections.put(chunk, after);
         forwardChunks(RoaringBitmap.bitmapOf(chunk), after.rows.isEmpty() ? queues.size() : queues.indexOf(queue) + 1);
         dropChunk(queue, chunk);
