@@ -9,7 +9,8 @@ Each chunk passes through a list of prefilters (`worker/prefilter`), and keeps a
 
 | question | choice | rejected |
 | --- | --- | --- |
-| What must page reads beat? | The scan's share of the shared pass: each column's bytes over its scans. With a fixed number of scans in flight, a scan that leaves the pass at a lower cost raises the throughput. | The whole chunk: 80 scans would each read half of the pages alone. |
+| What must page reads beat? | For one chunk, the marginal cost: the columns that no other scan reads. For a scan that leaves the pass with all chunks, at least 1/16 of its cost alone, since it also stops waiting. | The whole chunk: 80 scans would each read half of the pages alone. Each column's bytes over its scans (first version): a scan that stays in the pass for other chunks saves none of that. The marginal cost alone: it is 0 for a visit, which would always wait. |
+| What about a transferred chunk? | The tasks of one scan on a worker share a `ScanHistory`: its size, the prefilters that remain, and their accounts. They count as one scan of their columns. | Each task by itself: one under 1 MB had no prefilter, larger ones repeated failed trials, and a second task made the first look shared. |
 | How is selectivity known? | It is not. A prefilter runs on random chunks while an allowance and its savings pay. | Estimates, which are 0.5 for a computed filter. |
 | Do prefilters share reads? | No, so none waits for a pass. | In the convoy, a trial can wait for one pass and its scan for another. |
 | How are visits found? | The filter itself, joins included, runs on each file's distinct values. `FLOOR(mjd) = 62000` and a join with `visit` need no rule. | A map from visits to chunks in the manifest, which would have 250 million entries. |
@@ -38,19 +39,71 @@ They follow the root's block list, where 0.5.0 never looks, so the directory's v
 | and only prefilters whose first trial fits the allowance (kept) | 45,296; 42,482; 46,186 | 41,484; 41,404; 45,065 |
 
 The first two controls are 0.5.0. The third is the same build without prefilters below 16 columns; both of its sides have fair queueing.
-**The day is still 2 to 8% slower,** and reads 0 to 5% more. Neither correction helped measurably, so trials may not be the cause. The changed build always ran second, on a busy
-machine. Untested: page reads that cost up to the scan's mean share, although leaving the pass saves only the columns that no other scan reads; a second attachment for chunks that miss
-their read during a trial; the first scans of a burst, which find no sharers. Charge the marginal cost next, with the debug log of `PrefilterRun` as the trace. Full size was not measured.
+**The day is still 2 to 8% slower,** and reads 0 to 5% more. Neither correction helped measurably. The changed build always ran second, on a busy machine.
+
+**Marginal costs.** One worker on an emulated disk of 60 MiB/s with a cache of 250 MB; 183,000 wide objects in 267 chunks; 320 `science` scans; one run each, traced by the debug log of `PrefilterRun`.
+
+| | mean share, 8 trials | marginal cost, 2 trials unless few rows pass |
+| --- | --- | --- |
+| prefilter runs of the two `SELECT *` templates, which then end in 1 to 5 s instead of a pass | 2,226 | 2,176 |
+| all other runs, of which nearly none rejects a page | 1,366 | 583 |
+| MB from disk, with the warm-up | 5,325 | 5,356 |
+| scans per hour | 14,557, while builds saturated the machine | 21,279 |
+
+So the trials are fewer, but they were under 1% of the bytes, and the last row compares nothing. Planning and finishing prefilters was 1% of a worker's samples in the first version.
+Whether the day's loss of 2 to 8% is gone is **not measured**: that needs alternating runs on an idle machine, against a build without prefilters.
+
+## Waits beside the survey day
+`skyshard benchmark --selective --templates science --scans 320 --no-extractions --rate 0` on one worker of two cores, with direct reads limited to 24 MiB/s, and 10,000 deep objects in chunks of 8 MB.
+A pass takes 20 s. Seconds are the median and the maximum of 5 to 11 queries in one run each. The last queries of a run meet fewer scans.
+
+| class | 68db5a18 | with marginal costs |
+| --- | --- | --- |
+| selective join | 18.7; 35.0 | 14.7; 31.7 |
+| one visit | 18.9; 33.0 | 2.2; 28.6 |
+| one night | 19.7; 31.0 | 19.2; 28.7 |
+| MAD and sigma clipping | 35.0; 60.1 | 20.0; 27.7 |
+| uploaded IDs | 1.7; 4.3 | 0.4; 1.5 |
+| scans per hour of the list | 18,131 | 17,249 |
+
+With marginal costs alone, most joins and half of the visits still waited. Three faults were found by reading the code, and fixed together:
+- A prefilter that cost over half of its saving was abandoned although it gained, as was any after one chunk with a match. One that has halved a chunk may now lose four trials.
+- Beside 80 scans, the allowance paid for no trial of a value set. A first trial of up to 128 KiB is now free, which the figures of the survey day above do not include.
+- The decision to leave the pass counted the prefilters' past cost.
+
+## Other spellings
+Of 40 further queries on 8,000 deep objects, whose columns have 74 MB, these read nearly everything:
+
+| query | MB before | MB now | change |
+| --- | --- | --- | --- |
+| `object LEFT JOIN detection ON ... AND visit_id = V`; the same with `NOT EXISTS` | 77; 70 | 6.5; 6.0 | an optional chain skips child pages and keeps all parents |
+| light curves with `o.flux > 0.3 * (SELECT MAX(flux) FROM object)` | 73 | 0.8 | a comparison with one aggregated row is ordered like a filter, not like a product |
+| `(color AND band = 'g') OR (other color AND band = 'r')` | 73 | 0.9 | each input of a join gets the part of a disjunction that concerns it |
+| two visits under `UNION ALL` | 116 | 69 | not fixed. Leaving the pass after the first gain gave 59 and 68, and was dropped. Probably the second stage's marginal cost is 0, and a visit costs 8% of these small chunks, which is over 1/16 |
 
 ## A night still reads half of its columns
-The aim was 5%. About half of the fields are visited in that night, as at the production density. Each of their objects then has one row of it, and a page of 4,096 rows holds three light
-curves, so every page of those chunks has a match. Even single sectors would save little: a float of that night recurs every 5 kB. Only another order can help.
-A night that is still in its own appended file reads under 1% (`SelectiveScanTest`). Dividing each chunk's children into ten files by season would give about 5%, since
-`ChunkTable` merges files and prefilters skip their pages, but a light curve would take ten times the reads. That was not built.
+The aim was 5%, and it cannot be reached in this order of rows. Each object of a visited field has a row or two of that night, and a page of 4,096 rows holds three light curves, so every
+page of those chunks has a match: **a night reads the share of the sky that it covers.** That is half in the generated deep catalog.
+
+A loaded catalog with a ten-year cadence had 60 fields of 50 objects, with 1,260 visits each in pairs, so that a night covers 21% of the fields. Five random nights read **11.5 to 14.9 of 59 MB, or 20 to 25%**.
+DuckDB counted the pages with a match for other layouts of the same rows, none of which was built:
+
+| layout | pages of 4,096 rows | 1,024 | 128 | cost |
+| --- | --- | --- | --- | --- |
+| today's | 22% | 20% | 3.7% | small pages: a read for each object and column, of 512 bytes where a disk reads 4 KiB |
+| each light curve in time order | 22% | 17% | 2.2% | the same |
+| 4 files for each chunk, by time | 6.8% | 5.7% | 3.4% | 4 times the reads for a light curve, and a merge in every scan of light curves |
+| 10 files | 3.3% | 2.5% | 2.2% | 10 times |
+
+A file for each year would meet the aim without more disk, at the expense of the lookups and the survey day, which are far more frequent.
+
+A night that is still in its own appended file reads under 1% (`SelectiveScanTest`).
 
 ## Left
 - A visit is still a scan of all chunks' value sets, and takes a scan slot. Value sets are not kept in the worker's heap.
 - Texts have no dictionary prefilter.
+- A `HAVING` on light curves that selects objects for a second scan of their rows is no prefilter.
+- A trial reads a whole chunk's filter columns. A few pages would show most unselective conditions.
 - Each prefilter builds its own table for a join, so only small inputs count.
 - The cost of a chunk's remaining rows is computed on a scan thread, which may wait for a block of child offsets.
 - A range that starts at a file's first row is charged no seek. Charging one made a chunk of two wide pages be read whole, which is fewer operations but twice the bytes.

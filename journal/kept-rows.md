@@ -13,7 +13,7 @@ two passes, their MAD four, and sigma clipping three. At production size a pass 
 4. When it is complete, or exceeds its budget, the owner plans again (`PlanRevision`). Stages with equal operators and equal inputs keep their ledgers.
    A checkpoint holds the current plan. Every plan is correct as it stands, so a coordinator of 0.5.0 can take the job over, and simply runs it.
 
-The budget is an eighth of the scanned bytes, at least 64 MB in all and at most 2 GiB for each worker. The eighth is a judgement from the second table below, and was not tuned.
+The budget is an eighth of the scanned bytes, from 1 MiB to 2 GiB for each worker. The eighth is a judgement from the second table below, and was not tuned.
 In the first quarter of the chunks, rows are abandoned once they exceed their share of the budget, or a sixteenth of it. Later they may reach four times the budget,
 since starting again would waste more. A lack of disk or memory abandons them too.
 
@@ -35,7 +35,8 @@ The cost appears where a pass is nearly free. On 8 million cached detections and
 | `MEDIAN` and `MAD` of all rows | 1.06, 0.58, 0.49 | 0.91, 0.62, 0.50 |
 | rows above the average | 1.85, 0.14, 0.18 | 1.36, 0.32, 0.34 |
 
-Each first run had a cold JVM. Tests shared the cores of the earlier runs, so the loss is probably larger than it appears. These rows fit only because of the 64 MB minimum.
+Each first run had a cold JVM. Tests shared the cores of the earlier runs, so the loss is probably larger than it appears. These rows fit only because the first version had a minimum of 64 MB in all.
+With 1 MiB for each worker, all rows of a larger table are not kept, and the last query has the plan of 68db5a18 again.
 
 ## Options
 | option | result |
@@ -47,7 +48,7 @@ Each first run had a cold JVM. Tests shared the cores of the earlier runs, so th
 | Judge the size from ordinary partials | They came too late: a stage with four times its budget completed. The first partials now have a sixteenth of it. |
 
 ## Left
-- No sample brackets a median yet, so one of all rows takes two passes, and their MAD four. An abandoned stage's rows are no fair sample, since they come from a few chunks.
+- A median of rows that do not fit takes two passes, and their MAD four, unless the table is large enough for a [sampled bracket](percentiles.md#one-pass-from-a-sample).
 - A candidate cannot contain a union, a limit or `UNNEST`; the scans below those are kept instead.
 - An aggregate's rows count against the budget only in a chunk stage. After an exchange they are kept whatever their size.
 - Only the row count is measured. Distinct values and ranges still come from the table's statistics.

@@ -41,3 +41,17 @@ below and one for all above, and stores the counts. Further histograms read only
 old passes remain during a rolling upgrade. Only plan shapes and answers were tested; no input here was large enough to time it.
 
 Groups that turn out small take [one pass](kept-rows.md).
+
+## One pass from a sample
+A sample of 1/64 of the blocks, which leaves the shared pass, gives each group a bracket. The first pass then has two stages: the histogram of all rows, and the values inside the bracket with their counts.
+If the histogram's guaranteed bounds lie inside the bracket, those values suffice. The second pass joins the table with the other groups, and the coordinator skips any scan whose inner join has an empty input.
+So the sample decides only the speed, a miss still costs two passes, and the plan has no new operator.
+
+| question | choice | rejected, none of them built |
+| --- | --- | --- |
+| How is a miss found? | From the histogram. | From the stored counts: that saves the histogram's processor time, but a miss would take three passes. |
+| How wide is a bracket? | 1.5 over the root of the group's sampled blocks on each side, and at least 0.2%. A block has few light curves, so it counts as one value. | The error of independent rows, which is 180 times smaller. |
+| When? | If that is at most 1%: from 47 billion child rows or 1.5 billion parent rows for each group. | Always: at 20 million rows, the bracket would hold nearly all of them. |
+
+No table here reaches that size, so **it was not timed**. With lowered thresholds, `KeptRowsTest` shows a hit and a miss on a cluster, and `PercentileFuzzTest` compares 45 such plans with DuckDB.
+Joins of two partitioned inputs, and more than three percentiles, keep two passes. A selective filter leaves fewer sampled rows than the width assumes, and so misses more often.

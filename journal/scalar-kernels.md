@@ -85,9 +85,23 @@ column) included. They are single measurements on a busy machine, and those befo
 | timestamp to text | 1,411 | 244 | 97 | digits without a formatter |
 | text to DOUBLE, with a cast to text | 493 | 332 | 87 | no BigDecimal; no clear gain, since a String is still built |
 
-Still over twice DuckDB's time: the last two, text to BIGINT (3), `REGEXP_LIKE` (5; RE2/J has no DFA), `ARRAY_SUM` and `ARRAY_MAX` of a constructed array (7 and 2.5),
-integer `ROUND`, `MOD` and division by a column, `GREATEST` of integers, shifts, integer to text, and a comparison cast to an integer. For the cheap ones, decoding is much of the time.
-Of the aggregates, only `SUM` of a BIGINT by band reached twice (2.2).
+## A fourth round
+The same tool on 8 million rows, once, at a load average of 60, which inflates our times more than DuckDB's. The ratios before are those of the third round.
+
+| Function | Ratio before | ns now | DuckDB | How |
+| --- | --- | --- | --- | --- |
+| `REGEXP_LIKE`, with a cast to text | 5 | 279 | 229 | the DFA of Trino's fork of RE2/J |
+| text to DOUBLE; to BIGINT, with a cast to text | 3.8; 3 | 233; 200 | 160; 164 | parsed from the bytes, as are `REAL`, smaller integers and timestamps |
+| timestamp to text | 2.5 | 149 | 162 | pairs of digits into the result's bytes |
+| `ARRAY_SUM`; `ARRAY_MAX` of a constructed array | 7; 2.5 | 133; 148 | 56; 90 | built column by column; no hash table for ascending codes |
+| `ROUND` of a BIGINT | 6.6 | 13.1 | 6.0 | a reciprocal |
+| a shift by a column | over 2 | 10.2 | 5.5 | a plain loop if all counts are from 0 to 63 |
+
+The fork cannot be cancelled and has older Unicode tables, so it gets only short ASCII texts and ASCII patterns without newer syntax. On 100,000 random patterns it agreed with RE2/J.
+A DFA of our own would need a second parser, since RE2/J's program is private.
+
+Still over twice: `ARRAY_SUM` (2.4, before adjacent arrays were copied at once), comparing computed texts (2.7), integer `ROUND` and `&` (2.2), `MOD` and division by a column (3.0, 2.3), and `GREATEST` of integers (4.7, although its new loop was 2% of a profile of both).
+`MAX(detection_id)` alone took 11.5 against 3.4, so decoding is most of the integer functions' time. A comparison cast to an integer shows 29, but at 1.2 ns DuckDB probably reads no column. Of the aggregates that ran again, `AVG` by band took 2.2 times as long.
 
 ## Wide expressions
 The batch size allowed for one vector for each node, so it fell with the expression's size, and the time for each batch dominated. A node releases its private arguments, but did so only

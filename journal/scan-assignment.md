@@ -103,6 +103,6 @@ In alternating runs, 68db5a18 completed 314, 328 and 339 thousand scans per hour
 - One pacer for each shared disk, instead of three that compete.
 - The peak's tail: the last tenth of the chunks takes 13 to 20 s.
 - Narrower encodings of the most-read detection columns, and stored aggregates of light curves.
-- Prefilters read without sharing: 8,400 reads for each worker and about 10% of its processor time. Charge them the marginal cost of the pass.
+- Prefilters read without sharing: 8,400 reads for each worker and about 10% of its processor time. They are now charged the [marginal cost](filters-first.md), which was not measured there.
 - A lone column that no other scan reads still waits for a whole pass: 22 s against 0.8 s alone. A scan of an external catalog takes 17 s under load, down from 74, against a limit of 9. Both ran on a busy machine.
 - Transfers used 1,300 of the coordinators' budget of 1,500 tasks per second. One message could move all scans of a chunk.

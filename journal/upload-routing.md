@@ -67,5 +67,11 @@ Three workers with reads limited to 8 MiB/s held 5 million objects, and shared f
 After the first change the workers' 40 join tables spilled, and 80% of their samples were in spilled joins. The page reads of the IDs got one chunk for each of the pass's, until fair queueing replaced the priorities.
 A slice now builds a table of its chunk's rows; the first version's objection to that was a fetch inside the convoy, which a local file avoids. Routed rows carry their chunk in a column that 0.5.0 should ignore.
 
-The coordinator still uses 75 s of processor time, to receive, decode, replicate, read twice and route 40 uploads with a cold JVM. 2,001 IDs still take 2.3 times as long as 2,000; that was not profiled.
-Routed rows still pass through the coordinator's disk, and a synchronous query keeps its upload in the heap. No rolling upgrade was run with these changes.
+The coordinator still uses 75 s of processor time, to receive, decode, replicate, read twice and route 40 uploads with a cold JVM.
+Routed rows still pass through the coordinator's disk. No rolling upgrade was run with these changes.
+
+**2,001 IDs** took 5.7 s against 2.2 for 2,000. They were a scan, whose reads queue with the pass, while a list of as many constants is interactive. Up to 10,000 routed IDs in a release of up to 2,000 chunks
+are now classified like that list: 2.0 s against 1.8, and 47 s for the last of 40 uploads. A longer list, or one on more chunks, still pays that factor, as a list of constants does.
+
+**A synchronous query** releases its uploads once it is queued, or has run for a second and waits only for workers. A later stage decodes the request's file again, which exists until the response ends, so nothing is written.
+Releasing at once would decode every upload twice. A peer that runs a forwarded query still keeps its copy.
