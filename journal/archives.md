@@ -50,7 +50,13 @@ the first round, in which the load took 24 s, is omitted. Times are those that t
 
 The command's own start adds 0.6 to 1.0 s to each. Archiving took 4.5 to 6.4 s to S3, where the store used 7.5 to 10.7 s of processor time and the cluster 5.6 to 8.9 s, and 0.5 to 1.1 s to a directory.
 
+## Beside the survey day
+Twice, a benchmark of 16 scans and 20 interactive queries per second ran on 20,000 objects and four workers, with `repair.delay=5s`. Meanwhile the release was archived in a directory and lowered to one replica,
+and two workers were killed and erased. No query failed or was wrong, and `cluster health` then listed no missing replica. The slowest measured interactive query took 168 ms, so the outage must have fallen
+before the measured phase. `ArchiveLifeCycleTest` has queries during the outage.
+
 ## Left
+- The rate of a repair from an archive was not measured; the sizing page uses that of a repair between workers. The ratio of a restore to a load was measured on one input.
 - Repair between workers still uses gRPC. The sockets would probably halve its processor time too.
 - A worker that is assigned a file with a damaged archived copy downloads it again every 16 s.
 - Each of the two surplus replicas of a lowered release reads the archived file, so lowering to one downloads the release twice.
