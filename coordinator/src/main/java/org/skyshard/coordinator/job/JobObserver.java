@@ -58,6 +58,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     private PreparedQuery query;
     private JobRecord started = JobRecord.getDefaultInstance();
     private boolean resumptionRecorded;
+    private Runnable interactiveSlotRelease = () -> {};
 
     JobObserver(
             JobStorage storage,
@@ -109,6 +110,11 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
             throw new QueryMemory.DeferralException();
         }
         uploads.releaseLargeUploads(memory);
+    }
+
+    @Override
+    public void handleInteractiveTicket(AdmissionQueue.Ticket ticket) {
+        interactiveSlotRelease = ticket::close;
     }
 
     @Override
@@ -247,7 +253,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
             lease.updateRecord(completion.andThen(record -> record.setResult(result)));
         } else {
             tableChange.commitChange(new TableOutput(
-                    storage.files(), lease, stored, output.rowCount(), byteCount, completion, resultWriter::writeRows));
+                    storage.files(), lease, stored, output.rowCount(), byteCount, completion, resultWriter::writeRows, interactiveSlotRelease));
         }
     }
 

@@ -103,7 +103,9 @@ final class TableChangeRun {
         TableLayout layout = change.layout();
         if (layout != null) {
             checkCreation(tables.listCurrentEntries(user), output.byteCount());
-            String name = output.reserveCatalogName();
+            checkClusterLimit();
+ output.interactiveSlotRelease().run();
+String name = output.reserveCatalogName();
             created.setCatalogName(name)
                     .setCatalogHash(tables.getCatalogs()
                             .loadTable(name, output.describeOwner(user, change), layout, output.describeRows()));

@@ -38,4 +38,7 @@ public interface ExecutionObserver {
 
     /** Receives the complete result. If it throws an UnreadablePartialException, that partial is computed again. */
     default void handleResult(QueryOutput output, ExecutionProgress progress) throws InterruptedException {}
+
+    /** An interactive job has asked for its slot. The observer may close {@code ticket} early, in {@link #handleResult}. */
+    default void handleInteractiveTicket(AdmissionQueue.Ticket ticket) {}
 }

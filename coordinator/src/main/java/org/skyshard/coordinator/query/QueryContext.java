@@ -135,8 +135,9 @@ record QueryContext(
                 .orElseThrow()
                 .getParentHash();
         sources.release = catalog.pinReleaseByHash(hash);
-        sources.isReleaseHidden = listReadableReleases().stream()
-                .noneMatch(status -> status.manifestHash().equals(hash));
+        sources.isReleaseHidden = earlierVersions.isEmpty()
+                ? listReadableReleases().stream().noneMatch(status -> status.manifestHash().equals(hash))
+                : earlierVersions.releaseName().isEmpty();
         return sources.release.getManifest().getSchema();
     }
 

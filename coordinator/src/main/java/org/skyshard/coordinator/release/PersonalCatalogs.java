@@ -1,5 +1,8 @@
 package org.skyshard.coordinator.release;
 
+import org.skyshard.exchange.AdmissionQueue;
+
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.HexFormat;
@@ -44,6 +47,12 @@ public final class PersonalCatalogs {
     /** {@code byteCount} is the size without compression. */
     public record Rows(List<ColumnSchema> columns, ResultBlocks blocks, long rowCount, long byteCount) {}
 
+    /** For each coordinator. Operators' loads share the same threads of the workers. */
+    private static final int CONCURRENT_LOAD_COUNT = 8;
+
+    private static final int CONCURRENT_LOADS_PER_USER = 4;
+
+    private final AdmissionQueue admission = new AdmissionQueue(() -> CONCURRENT_LOAD_COUNT, CONCURRENT_LOADS_PER_USER);
     private final NodeConfiguration configuration;
     private final Membership membership;
     private final RpcChannels channels;
@@ -144,8 +153,7 @@ public final class PersonalCatalogs {
 
     private String stageCatalog(ResultSource source) throws InterruptedException {
         LoadJob job = new LoadJob(configuration, membership, channels, shutdowns, catalog, directoryGuard, source);
-        try {
-            job.stageRelease(requireNonNull(job.reserveName()));
+        try (AdmissionQueue.Ticket ticket = admission.enqueue(source.owner().getUser())) { ticket.awaitAdmission(); job.stageRelease(requireNonNull(job.reserveName()));
         } catch (SkyshardException e) {
             throw e.getCode() == ErrorCode.INVALID_INPUT
                     ? new SkyshardException(

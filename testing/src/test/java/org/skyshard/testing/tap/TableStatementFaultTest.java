@@ -1,5 +1,8 @@
 package org.skyshard.testing.tap;
 
+import java.util.stream.IntStream;
+
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -28,7 +31,8 @@ class TableStatementFaultTest {
     private static final String POSITION = " WITH (id_column = object_id, ra_column = ra, dec_column = dec)";
     private static final String ROWS = "SELECT object_id, ra, dec FROM object";
     private static final String DIGEST = "SELECT COUNT(*), SUM(object_id), SUM(ra) FROM ";
-    private static final String AFTER_COMMIT = "job.JobObserver.close";
+    private static final String DURING_LOAD = "release.ReleaseWriter.writeIndex";
+private static final String AFTER_COMMIT = "job.JobObserver.close";
 
     @TempDir
     static Path directory;
@@ -57,9 +61,7 @@ class TableStatementFaultTest {
                 List<String> steps = layout.isEmpty()
                         ? List.of("job.store.TableDirectory.createUpdate", AFTER_COMMIT)
                         : List.of(
-                                "release.ReleaseWriter.writeIndex",
-                                "job.store.TableDirectory.createUpdate",
-                                AFTER_COMMIT);
+                                "job.store.TableDirectory.createUpdate", AFTER_COMMIT, DURING_LOAD);
                 for (String step : steps) {
                     String created = "t" + jobIdsByTable.size();
                     jobIdsByTable.put(
@@ -187,6 +189,52 @@ class TableStatementFaultTest {
                             assertThat(cluster.listCatalogFiles("aborted")).isEmpty());
         }
         assertThatThrownBy(() -> alice.fetchRows("SELECT * FROM mydb.aborted")).hasMessageContaining("unknown table");
+    }
+
+    @Test
+    void ignoresTheLoadsOfAPausedFormerOwner() throws Exception {
+        List<String> steps = List.of("release.LoadJob.reserveName", DURING_LOAD, "job.store.TableDirectory.createUpdate");
+        List<String> jobIds = new ArrayList<>();
+        try (NodeDebugger debugger = new NodeDebugger(cluster.processes.getNode("coordinator-0"))) {
+            for (String step : steps) {
+                String table = "mydb.paused" + jobIds.size();
+                alice.fetchRows("CREATE TABLE " + table + PARENT + " AS " + ROWS + " WHERE ra < 100");
+                jobIds.add(suspendStatement(debugger, step, "INSERT INTO " + table + " " + ROWS + " WHERE ra >= 100"));
+            }
+            cluster.processes.pauseNode("coordinator-0");
+            try {
+                jobIds.forEach(jobId -> alice.waitForJob(jobId).checkCompleted());
+            } finally {
+                cluster.processes.resumeNode("coordinator-0");
+            }
+        }
+        TapClient operator = cluster.connect("admin", 0);
+        await().atMost(UserCluster.TIMEOUT).ignoreExceptions().untilAsserted(
+                () -> assertThat(operator.getText("/metrics/cluster")).contains("skyshard_node_active_jobs{node=\"coordinator-0\"} 0"));
+
+        Set<String> tables = Set.of("paused0", "paused1", "paused2");
+        checkDigests(tables);
+        tables.forEach(table -> alice.fetchRows("DROP TABLE mydb." + table));
+        await().atMost(UserCluster.TIMEOUT).untilAsserted(() -> assertThat(cluster.listCatalogFiles("paused\\d")).isEmpty());
+    }
+
+    @Test
+    void runsInteractiveJobsBesideInsertsThatWaitForALoad() throws Exception {
+        alice.fetchRows("CREATE TABLE mydb.waiting WITH (id_column = id) AS SELECT 0 AS id");
+        TapClient owner = cluster.connect("alice", 0);
+        try (NodeDebugger debugger = new NodeDebugger(cluster.processes.getNode("coordinator-0"))) {
+            suspendStatement(debugger, DURING_LOAD, "INSERT INTO mydb.waiting VALUES (1)");
+            // A coordinator of this cluster runs 24 interactive jobs at once.
+            List<String> jobIds = IntStream.range(2, 32)
+                    .mapToObj(id -> owner.submitJob(new TapQuery("INSERT INTO mydb.waiting VALUES (" + id + ")", "csv")))
+                    .toList();
+            await().atMost(UserCluster.TIMEOUT).until(() -> jobIds.stream().allMatch(jobId -> owner.getJob(jobId).phase().equals("EXECUTING")));
+
+            cluster.connect("bob", 0).fetchRows("CREATE TABLE mydb.unblocked AS SELECT 1");
+            jobIds.forEach(owner::abortJob);
+        }
+        await().atMost(UserCluster.TIMEOUT).untilAsserted(
+                () -> assertThat(alice.fetchRows("SELECT id FROM mydb.waiting ORDER BY id")).containsExactly(List.of("0"), List.of("1")));
     }
 
     /** Returns the ID of the statement's job, whose thread stays suspended at the start of the coordinator's {@code method}. */

@@ -63,7 +63,8 @@ public record TableInsertion(
         } else if (entry.getCatalogName().isEmpty()) {
             appendSegment(entry);
         } else {
-            Lock lock = LOAD_LOCKS.get(entry.getJobId());
+            output.interactiveSlotRelease().run();
+Lock lock = LOAD_LOCKS.get(entry.getJobId());
             lock.lockInterruptibly();
             try {
                 extendCatalog();

@@ -20,6 +20,7 @@ import org.skyshard.planner.api.TableChange;
  *
  * @param byteCount the size of {@code result} without compression
  * @param completion completes the job's record, other than with its result
+ * @param interactiveSlotRelease must run before a load, which can take minutes even for one row
  */
 public record TableOutput(
         JobFiles files,
@@ -28,7 +29,7 @@ public record TableOutput(
         long rowCount,
         long byteCount,
         Consumer<JobRecord.Builder> completion,
-        PartWriter partWriter) {
+        PartWriter partWriter, Runnable interactiveSlotRelease) {
     /** Writes further parts in the job's directory. */
     public interface PartWriter {
         JobResult writeRows(long byteCount, Supplier<BatchSource> rows) throws InterruptedException;
