@@ -39,7 +39,22 @@ They are in the directory's entry, which every query reads after a write barrier
 - A grantee may read a table whose parent is proprietary. The parent is pinned as storage only: the planner still cannot name it, and results and listings omit its name.
 - Small tables are cached by job ID, with the first reader's table name. Each reader now gets its own name.
 
+## Measurements
+[The manual](../docs/extra-tables.md#speed) has the times. A creation took 0.55 to 1.28 times the load of the same 10 million rows, against a goal of 2.
+
+**An INSERT of 0.1% took about half of a creation, which misses the goal of costing only its rows.** With an ID, shuffling and checking the stored IDs took 3.5 to 5.5 s, and all writing 0.6 s.
+With a parent, the three phases on IDs took 2.2 to 2.8 s, and writing 2.1 to 2.6 s, since each touched chunk reads its parents' keys again.
+A Bloom filter of the new IDs, applied where the stored ones are read, should remove most of the shuffle. For an ID table the same phase also samples sizes for splits, which must stay.
+
+Creating 400 tables of 20 rows, four at a time, took a median of 0.79 s each for the first hundred and 0.85 s for the last. With all of them, an ID lookup on the release took 1.5 ms,
+a query of `TAP_SCHEMA.columns` 40 to 140 ms, and each idle node at most 2% of a core. That release had 13 units; manifests of 200,000 chunks were not tried.
+
+A load first kept its job's slot for interactive jobs, so 24 waiting inserts could block those of all users. It now frees that slot, and waits in a fair queue of eight loads for each coordinator.
+A scan keeps its slot, which bounds the uncommitted results.
+
 ## Left
+- `cluster health` prints a row for each of these catalogs, and `EXPLAIN` shows their names.
+- For a grantee, `EXPLAIN` of a table with a proprietary parent shows the parent's chunk count, and estimates that depend on the chunk of an ID.
 - Previews and the job's progress do not cover the load, and neither does the check of the execution duration.
 - A metadata backup does not protect a table from later merges by `INSERT`, as it does not from `DROP`.
 - `order_by`, `indexes` and `generated_id_column` are not properties of `WITH`.

@@ -78,7 +78,15 @@ record InsertBinder(ParsedStatement statement, String tableName, PlanningContext
 
     private Scalar convertField(Field field, ColumnSchema target, ValueType type) {
         ColumnSchema source = field.toResultColumn();
-        if (field.column().type() != Types.NULL) {
+        if (target.geometryType() != null
+                && source.geometryType() == null
+                && field.column().type() == ValueType.VARCHAR) {
+            throw SqlErrors.create(
+                    statement.query(),
+                    "the column " + target.name() + " has the geometry type " + target.geometryType()
+                            + ", but the query gives it text, as VALUES does for any geometry; use SELECT, with CAST(text AS "
+                            + target.geometryType() + ") for text");
+        } else if (field.column().type() != Types.NULL) {
             checkAttribute(
                     target,
                     "geometry type",

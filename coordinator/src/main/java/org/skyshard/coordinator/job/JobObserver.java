@@ -253,7 +253,14 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
             lease.updateRecord(completion.andThen(record -> record.setResult(result)));
         } else {
             tableChange.commitChange(new TableOutput(
-                    storage.files(), lease, stored, output.rowCount(), byteCount, completion, resultWriter::writeRows, interactiveSlotRelease));
+                    storage.files(),
+                    lease,
+                    stored,
+                    output.rowCount(),
+                    byteCount,
+                    completion,
+                    resultWriter::writeRows,
+                    interactiveSlotRelease));
         }
     }
 

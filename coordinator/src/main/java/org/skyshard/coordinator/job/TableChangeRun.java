@@ -104,8 +104,8 @@ final class TableChangeRun {
         if (layout != null) {
             checkCreation(tables.listCurrentEntries(user), output.byteCount());
             checkClusterLimit();
- output.interactiveSlotRelease().run();
-String name = output.reserveCatalogName();
+            output.interactiveSlotRelease().run();
+            String name = output.reserveCatalogName();
             created.setCatalogName(name)
                     .setCatalogHash(tables.getCatalogs()
                             .loadTable(name, output.describeOwner(user, change), layout, output.describeRows()));

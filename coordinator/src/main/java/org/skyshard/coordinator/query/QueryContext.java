@@ -136,7 +136,8 @@ record QueryContext(
                 .getParentHash();
         sources.release = catalog.pinReleaseByHash(hash);
         sources.isReleaseHidden = earlierVersions.isEmpty()
-                ? listReadableReleases().stream().noneMatch(status -> status.manifestHash().equals(hash))
+                ? listReadableReleases().stream()
+                        .noneMatch(status -> status.manifestHash().equals(hash))
                 : earlierVersions.releaseName().isEmpty();
         return sources.release.getManifest().getSchema();
     }

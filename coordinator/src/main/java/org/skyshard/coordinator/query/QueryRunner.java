@@ -305,7 +305,9 @@ public final class QueryRunner {
             TableChange change = query.tableChange();
             boolean needsTicket = registration.isJob() && (change == null || change.storesRows());
             try (AdmissionQueue.Ticket ticket = needsTicket ? interactiveJobs.enqueue(query.user()) : null) {
-                if (ticket != null) { observer.handleInteractiveTicket(ticket); registration.setQueued(true);
+                if (ticket != null) {
+                    observer.handleInteractiveTicket(ticket);
+                    registration.setQueued(true);
                     ticket.awaitAdmission();
                 }
                 return driveExecution(true);

@@ -1,8 +1,5 @@
 package org.skyshard.coordinator.release;
 
-import org.skyshard.exchange.AdmissionQueue;
-
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.HexFormat;
@@ -31,6 +28,7 @@ import org.skyshard.common.schema.SchemaNames;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.coordinator.job.store.ResultBlocks;
+import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.ingest.manifest.LoadManifest;
 import org.skyshard.ingest.manifest.ManifestParser;
 import org.skyshard.ingest.manifest.ManifestValue;
@@ -153,7 +151,9 @@ public final class PersonalCatalogs {
 
     private String stageCatalog(ResultSource source) throws InterruptedException {
         LoadJob job = new LoadJob(configuration, membership, channels, shutdowns, catalog, directoryGuard, source);
-        try (AdmissionQueue.Ticket ticket = admission.enqueue(source.owner().getUser())) { ticket.awaitAdmission(); job.stageRelease(requireNonNull(job.reserveName()));
+        try (AdmissionQueue.Ticket ticket = admission.enqueue(source.owner().getUser())) {
+            ticket.awaitAdmission();
+            job.stageRelease(requireNonNull(job.reserveName()));
         } catch (SkyshardException e) {
             throw e.getCode() == ErrorCode.INVALID_INPUT
                     ? new SkyshardException(

@@ -292,16 +292,21 @@ class PartitionedTablesTest {
     @ParameterizedTest
     @ValueSource(strings = {"", PARENT})
     void convertsValuesAndInsertsATableIntoItself(String layout) {
-        alice.fetchRows("CREATE OR REPLACE TABLE mydb.typed" + layout + " AS SELECT TOP 0 object_id, ebv, CAST(NULL AS TIMESTAMP) AS seen,"
-                + " ARRAY[ebv] AS ebvs, POINT(ra, dec) AS center, CAST(1 AS DECIMAL) AS total, object_class FROM object");
-        alice.fetchRows("INSERT INTO mydb.typed VALUES (1, 2, '2026-01-02T03:04:05', ARRAY[0.5, NULL], POINT(1, 2), 3, 'star')");
+        alice.fetchRows(
+                "CREATE OR REPLACE TABLE mydb.typed" + layout
+                        + " AS SELECT TOP 0 object_id, ebv, CAST(NULL AS TIMESTAMP) AS seen,"
+                        + " ARRAY[ebv] AS ebvs, POINT(ra, dec) AS center, CAST(1 AS DECIMAL) AS total, object_class FROM object");
+        alice.fetchRows(
+                "INSERT INTO mydb.typed SELECT 1, 2, '2026-01-02T03:04:05', ARRAY[0.5, NULL], POINT(1, 2), 3, 'star'");
         alice.fetchRows("INSERT INTO mydb.typed SELECT 2, NULL, NULL, NULL, NULL, NULL, NULL");
         alice.fetchRows("INSERT INTO mydb.typed (OBJECT_CLASS, object_id) (SELECT 'qso', 3)");
         alice.fetchRows("INSERT INTO mydb.typed SELECT * FROM mydb.typed");
 
-        assertThat(alice.fetchRows("SELECT COUNT(*), SUM(object_id), SUM(ebv), COUNT(seen), SUM(ebvs[1]), SUM(COORD2(center)), SUM(total),"
-                        + " COUNT(object_class) FROM mydb.typed"))
+        assertThat(alice.fetchRows(
+                        "SELECT COUNT(*), SUM(object_id), SUM(ebv), COUNT(seen), SUM(ebvs[1]), SUM(COORD2(center)), SUM(total),"
+                                + " COUNT(object_class) FROM mydb.typed"))
                 .containsExactly(List.of("6", "12", "4.0", "2", "1.0", "4.0", "6", "4"));
-        assertThatThrownBy(() -> alice.fetchRows("INSERT INTO mydb.typed (center) VALUES ('1 2')")).hasMessageContaining("geometry type POINT");
+        assertThatThrownBy(() -> alice.fetchRows("INSERT INTO mydb.typed (center) VALUES ('1 2')"))
+                .hasMessageContaining("geometry type POINT");
     }
 }

@@ -1,8 +1,5 @@
 package org.skyshard.testing.tap;
 
-import java.util.stream.IntStream;
-
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -15,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -32,7 +30,7 @@ class TableStatementFaultTest {
     private static final String ROWS = "SELECT object_id, ra, dec FROM object";
     private static final String DIGEST = "SELECT COUNT(*), SUM(object_id), SUM(ra) FROM ";
     private static final String DURING_LOAD = "release.ReleaseWriter.writeIndex";
-private static final String AFTER_COMMIT = "job.JobObserver.close";
+    private static final String AFTER_COMMIT = "job.JobObserver.close";
 
     @TempDir
     static Path directory;
@@ -60,8 +58,7 @@ private static final String AFTER_COMMIT = "job.JobObserver.close";
             for (String layout : List.of("", PARENT, POSITION)) {
                 List<String> steps = layout.isEmpty()
                         ? List.of("job.store.TableDirectory.createUpdate", AFTER_COMMIT)
-                        : List.of(
-                                "job.store.TableDirectory.createUpdate", AFTER_COMMIT, DURING_LOAD);
+                        : List.of("job.store.TableDirectory.createUpdate", AFTER_COMMIT, DURING_LOAD);
                 for (String step : steps) {
                     String created = "t" + jobIdsByTable.size();
                     jobIdsByTable.put(
@@ -193,7 +190,8 @@ private static final String AFTER_COMMIT = "job.JobObserver.close";
 
     @Test
     void ignoresTheLoadsOfAPausedFormerOwner() throws Exception {
-        List<String> steps = List.of("release.LoadJob.reserveName", DURING_LOAD, "job.store.TableDirectory.createUpdate");
+        List<String> steps =
+                List.of("release.LoadJob.reserveName", DURING_LOAD, "job.store.TableDirectory.createUpdate");
         List<String> jobIds = new ArrayList<>();
         try (NodeDebugger debugger = new NodeDebugger(cluster.processes.getNode("coordinator-0"))) {
             for (String step : steps) {
@@ -209,13 +207,17 @@ private static final String AFTER_COMMIT = "job.JobObserver.close";
             }
         }
         TapClient operator = cluster.connect("admin", 0);
-        await().atMost(UserCluster.TIMEOUT).ignoreExceptions().untilAsserted(
-                () -> assertThat(operator.getText("/metrics/cluster")).contains("skyshard_node_active_jobs{node=\"coordinator-0\"} 0"));
+        await().atMost(UserCluster.TIMEOUT)
+                .ignoreExceptions()
+                .untilAsserted(() -> assertThat(operator.getText("/metrics/cluster"))
+                        .contains("skyshard_node_active_jobs{node=\"coordinator-0\"} 0"));
 
         Set<String> tables = Set.of("paused0", "paused1", "paused2");
         checkDigests(tables);
         tables.forEach(table -> alice.fetchRows("DROP TABLE mydb." + table));
-        await().atMost(UserCluster.TIMEOUT).untilAsserted(() -> assertThat(cluster.listCatalogFiles("paused\\d")).isEmpty());
+        await().atMost(UserCluster.TIMEOUT)
+                .untilAsserted(
+                        () -> assertThat(cluster.listCatalogFiles("paused\\d")).isEmpty());
     }
 
     @Test
@@ -226,15 +228,19 @@ private static final String AFTER_COMMIT = "job.JobObserver.close";
             suspendStatement(debugger, DURING_LOAD, "INSERT INTO mydb.waiting VALUES (1)");
             // A coordinator of this cluster runs 24 interactive jobs at once.
             List<String> jobIds = IntStream.range(2, 32)
-                    .mapToObj(id -> owner.submitJob(new TapQuery("INSERT INTO mydb.waiting VALUES (" + id + ")", "csv")))
+                    .mapToObj(
+                            id -> owner.submitJob(new TapQuery("INSERT INTO mydb.waiting VALUES (" + id + ")", "csv")))
                     .toList();
-            await().atMost(UserCluster.TIMEOUT).until(() -> jobIds.stream().allMatch(jobId -> owner.getJob(jobId).phase().equals("EXECUTING")));
+            await().atMost(UserCluster.TIMEOUT)
+                    .until(() -> jobIds.stream()
+                            .allMatch(jobId -> owner.getJob(jobId).phase().equals("EXECUTING")));
 
             cluster.connect("bob", 0).fetchRows("CREATE TABLE mydb.unblocked AS SELECT 1");
             jobIds.forEach(owner::abortJob);
         }
-        await().atMost(UserCluster.TIMEOUT).untilAsserted(
-                () -> assertThat(alice.fetchRows("SELECT id FROM mydb.waiting ORDER BY id")).containsExactly(List.of("0"), List.of("1")));
+        await().atMost(UserCluster.TIMEOUT)
+                .untilAsserted(() -> assertThat(alice.fetchRows("SELECT id FROM mydb.waiting ORDER BY id"))
+                        .containsExactly(List.of("0"), List.of("1")));
     }
 
     /** Returns the ID of the statement's job, whose thread stays suspended at the start of the coordinator's {@code method}. */

@@ -64,7 +64,7 @@ public record TableInsertion(
             appendSegment(entry);
         } else {
             output.interactiveSlotRelease().run();
-Lock lock = LOAD_LOCKS.get(entry.getJobId());
+            Lock lock = LOAD_LOCKS.get(entry.getJobId());
             lock.lockInterruptibly();
             try {
                 extendCatalog();

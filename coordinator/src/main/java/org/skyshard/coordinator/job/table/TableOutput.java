@@ -29,7 +29,8 @@ public record TableOutput(
         long rowCount,
         long byteCount,
         Consumer<JobRecord.Builder> completion,
-        PartWriter partWriter, Runnable interactiveSlotRelease) {
+        PartWriter partWriter,
+        Runnable interactiveSlotRelease) {
     /** Writes further parts in the job's directory. */
     public interface PartWriter {
         JobResult writeRows(long byteCount, Supplier<BatchSource> rows) throws InterruptedException;
