@@ -1,6 +1,7 @@
 package org.skyshard.coordinator.assignment;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -10,6 +11,9 @@ import org.skyshard.storage.scan.ColumnKey;
 final class ColumnSelector {
     /** A use counts half after this many later scans. */
     private static final double HALF_LIFE_SCAN_COUNT = 300;
+
+    /** The columns of a lineage that no scan has read for this many scans, such as a replaced release, lose their uses. One user may submit dozens. */
+    private static final double ABANDONED_LINEAGE_SCAN_COUNT = 100;
 
     private static final double MINIMUM_SCAN_COUNT = 0.01;
 
@@ -28,12 +32,17 @@ final class ColumnSelector {
     }
 
     private final Map<ColumnKey, Usage> usages = new LinkedHashMap<>();
+    /** The scans of other lineages since the last one of each. */
+    private final Map<String, Double> idleScanCounts = new HashMap<>();
+
     private double undecayedScanCount;
 
     /** @param chunkShare the share of the chunks that the scan reads */
     synchronized void recordScan(Map<ColumnKey, Long> bytesByColumn, double chunkShare) {
         undecayedScanCount += chunkShare;
+        idleScanCounts.replaceAll((_, scanCount) -> scanCount + chunkShare);
         bytesByColumn.forEach((column, byteCount) -> {
+            idleScanCounts.put(column.lineage(), 0.0);
             Usage usage = usages.computeIfAbsent(column, _ -> new Usage());
             usage.scanCount += chunkShare;
             usage.byteCount = byteCount;
@@ -46,6 +55,8 @@ final class ColumnSelector {
         undecayedScanCount = 0;
         usages.values().forEach(usage -> usage.scanCount *= decay);
         usages.values().removeIf(usage -> usage.scanCount < MINIMUM_SCAN_COUNT);
+        idleScanCounts.values().removeIf(scanCount -> scanCount >= ABANDONED_LINEAGE_SCAN_COUNT);
+        usages.keySet().removeIf(column -> !idleScanCounts.containsKey(column.lineage()));
         Map<ColumnKey, Long> selected = new LinkedHashMap<>();
         double freeBytes = (double) capacityBytes;
         for (Map.Entry<ColumnKey, Usage> entry : usages.entrySet().stream()

@@ -36,6 +36,16 @@ class ColumnSelectorTest {
     }
 
     @Test
+    void replacesTheColumnsOfAReplacedReleaseAfterAHundredScans() {
+        ColumnKey newRa = new ColumnKey("dr2", "star", 1);
+        scanColumn(RA, 1000, 1, 1500);
+        scanColumn(newRa, 99, 1, 1500);
+        assertThat(selected).containsExactly(RA);
+        scanColumn(newRa, 1, 1, 1500);
+        assertThat(selected).containsExactly(newRa);
+    }
+
+    @Test
     void countsARegionalScanByItsShareOfTheChunks() {
         scanColumn(DEC, 50, 0.02, 1500);
         scanColumn(RA, 2, 1, 1500);
