@@ -60,7 +60,11 @@ The second run of each build waited 200 to 350 processor seconds for the host, a
 | `science`, 400 | 248, 186, 304 | 292, 248, 303 | 1.18 | 1,637, 2,030, 1,487 | 1,582, 1,703, 1,505 |
 | `science`, 80 | 207, 195, 213 | 221, 162, 210 | 1.01 | 412, 443, 393 | 397, 442, 395 |
 
-The best run of 68db5a18 gives the safer ratios: 1.07 and 1.04 for `held-out`, and none for `science`. The held-out templates were not profiled. AVX-512 and the ratios to DuckDB and ClickHouse were not measured on a cluster.
+The best run of 68db5a18 gives the safer ratios: 1.07 and 1.04 for `held-out`, and none for `science`. The held-out templates were not profiled. AVX-512 was not measured on a cluster.
+
+On another such machine, `compare_peers.py` timed three lists of 80 `held-out` scans of 100 million detections at 7ac4bc1f, in one run. Skyshard took 1.29 s (1.28 to 1.33),
+and DuckDB 1.5.6 7.74 s (6.74 to 7.78): **6.0** times as long, against a goal of 10. All 80 results agreed. DuckDB 1.5.1 had taken 5.82 s on an earlier machine, which would give 4.5.
+The run's timeout ended it before ClickHouse had a result.
 
 ## Tried without gain
 None of these was committed.
