@@ -1,7 +1,7 @@
 package org.skyshard.worker.prefilter;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,7 +21,7 @@ public final class ScanHistory {
         private record ScanKey(String queryId, int stageId, int stageHash) {}
 
         private final Cache<ScanKey, ScanHistory> histories =
-                CacheBuilder.newBuilder().maximumSize(MAXIMUM_SCAN_COUNT).build();
+                Caffeine.newBuilder().maximumSize(MAXIMUM_SCAN_COUNT).build();
 
         public ScanHistory getHistory(TaskRequest request) {
             return histories
