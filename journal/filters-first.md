@@ -55,16 +55,19 @@ Whether the day's loss of 2 to 8% is gone is **not measured**: that needs altern
 
 ## Waits beside the survey day
 `skyshard benchmark --selective --templates science --scans 320 --no-extractions --rate 0` on one worker of two cores, with direct reads limited to 24 MiB/s, and 10,000 deep objects in chunks of 8 MB.
-A pass takes 20 s. Seconds are the median and the maximum of 5 to 11 queries in one run each. The last queries of a run meet fewer scans.
+A pass takes 20 s. Seconds are the median and the maximum of 5 to 12 queries in one run each. The last queries of a run meet fewer scans.
 
-| class | 68db5a18 | with marginal costs |
-| --- | --- | --- |
-| selective join | 18.7; 35.0 | 14.7; 31.7 |
-| one visit | 18.9; 33.0 | 2.2; 28.6 |
-| one night | 19.7; 31.0 | 19.2; 28.7 |
-| MAD and sigma clipping | 35.0; 60.1 | 20.0; 27.7 |
-| uploaded IDs | 1.7; 4.3 | 0.4; 1.5 |
-| scans per hour of the list | 18,131 | 17,249 |
+| class | 68db5a18 | with marginal costs | and the three fixes below |
+| --- | --- | --- | --- |
+| selective join | 18.7; 35.0 | 14.7; 31.7 | 2.8; 21.3 |
+| one visit | 18.9; 33.0 | 2.2; 28.6 | 1.5; 4.0 |
+| one night | 19.7; 31.0 | 19.2; 28.7 | 20.8; 32.5 |
+| MAD and sigma clipping | 35.0; 60.1 | 20.0; 27.7 | 20.7; 31.1 |
+| uploaded IDs | 1.7; 4.3 | 0.4; 1.5 | 0.5; 1.6 |
+| scans per hour of the list | 18,131 | 17,249 | 16,027 |
+
+The list is **5 and 12% slower** in these runs. They have cold JVMs and no warm-up, the builds differ in much else, and selective queries that leave the pass read by themselves; the causes were not separated.
+Two of the six joins still waited for the pass. A run of nearly the last build at a load average near 200 reached only 6,537 scans per hour.
 
 With marginal costs alone, most joins and half of the visits still waited. Three faults were found by reading the code, and fixed together:
 - A prefilter that cost over half of its saving was abandoned although it gained, as was any after one chunk with a match. One that has halved a chunk may now lose four trials.
