@@ -71,3 +71,37 @@ A first model of such passes promised 10 to 25%. It had omitted the parent table
 ## Question for 100 machines
 Where does the time go at full size after these changes and the faster operators, against 68db5a18 on the same machines? Was the peak's slow coordinator really due to other tenants?
 Only 300 workers show the slowest of 100 machines, and three coordinators with 5,000 queries per second.
+
+## Where the time goes on 300 workers
+The builds are 68db5a18 and edbd3568, on the same machines and files, each after a restart and 240 other scans. All runs are single, and the clients are of one build. Seconds are the slowest client's.
+The 1,920 results of both lists were equal, as were the 640 after the lost machine.
+
+| | 68db5a18 | now | now, again | the peak, 68db5a18 | the peak, now |
+| --- | --- | --- | --- | --- | --- |
+| **seconds** | 148.8 | **104.5 (1.42)** | 94.9 | 194.7 | **141.0 (1.38)** |
+| limit: one worker alone; at the peak, the workers' processor time spread evenly | | 78 | 78 | | 124 |
+| bytes from disk for each detection and scan | 1.59 | 1.12 | 1.02 | 1.09 | 0.67 |
+| a detection scan: half / 90% / all of its chunks, s | all: 33 | 12 / 20 / 24 | 13 / 20 / 22 | all: 73 | 22 / 34 / 47 |
+| an object scan, likewise | all: 1.7 | 0.4 / 0.6 / 1.5 | 0.4 / 0.6 / 1.6 | all: 20 | 1.3 / 2.3 / 6.2 |
+| the median disk, share of its limit | 98% | 97% | | 88% | 92% |
+| workers' machines: scan threads; compiler; idle | 20%; 7%; 53% | 27%; 11%; 30% | 28%; 2%; 40% | 23%; 4%; 42% | 31%; 5%; 15% |
+| the three coordinators' machines, idle | 79, 50, 78% | 72, 45, 76% | | 52, 26, 51% | 35, **12**, 44% |
+| p99 of one row by ID; of ID lists, ms | 44-58; 88-103 | 55-65; 122-149 | 35-43; 69-99 | 2,074-5,370; 4,109-6,595 | 1,498-1,831; 1,965-3,166 |
+| interactive queries refused | 0 | 0 | 0 | 2,178 of 849,000 | 1,985 of 625,000 |
+
+The times until half and 90% are one client's medians. The third run repeated the list of the second with warm JVMs; 68db5a18 had no such run.
+Destroying a machine in a fourth took 104.3 s, or **10% more**, and the p99 of the worst 10 s was 71 to 99 ms.
+
+**Why the last were last.** On the normal day, no worker was last in more than 7 of one client's 80 scans. A chunk takes a twentieth of a pass, and a transfer about three chunks' time, so a tail of 2 to 5 s remains.
+The slowest workers ran a fifth to a quarter of the median's chunks.
+
+**The peak is limited by processors,** the coordinators' first. One of them had a machine that needed 1.4 to 1.9 times the others' time for the same load, and lost another 8 to 15% to other tenants.
+In both versions it filled its queue, and took itself for cut off 10 or 11 times. So the earlier slow coordinator was no accident of one build: three coordinators of 8 cores have no reserve for 5,000 queries per second beside 400 scans.
+Clients divide their queries evenly, and a saturated coordinator neither forwards lookups to an idle one nor sheds its jobs.
+
+## Left to try
+- Let a saturated coordinator give new jobs to its peers. Jobs' threads take two thirds as much of it as the lookups' carriers.
+- Fewer tasks: transfers, of which each starts a task in every scan, raised the workers' RPC threads from 2 to 4% of their machines, and the coordinators' load by a fifth. That cause is inferred, not measured.
+- The compiler takes a tenth of the workers' machines for the first five minutes, and that list is 10% slower than its repetition.
+- A slow disk among 30 costs 8 to 12%, and a lost machine among 100 costs 10%, against the goal of 5%. In the former, the last workers were others than the slow ones, probably the receivers of their chunks.
+- Scans of the parent table take a tenth of the disks, since they rarely share a read.

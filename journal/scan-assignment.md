@@ -100,6 +100,8 @@ In alternating runs, 68db5a18 completed 314, 328 and 339 thousand scans per hour
 24121c11 also has prefilters, kept rows and generated loops. Which change costs this is unknown, and the slowest run waited the longest for its host's processors.
 
 ## Left to try
+[Later work](owners-by-speed.md) corrected the limit to 78 s, and ended the starvation.
+
 - One pacer for each shared disk, instead of three that compete.
 - The peak's tail: the last tenth of the chunks takes 13 to 20 s.
 - Narrower encodings of the most-read detection columns, and stored aggregates of light curves.
