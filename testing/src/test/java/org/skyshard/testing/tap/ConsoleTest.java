@@ -455,7 +455,7 @@ class ConsoleTest {
 
     @Test
     void showsTheProgressOfASynchronousScan() {
-        runQuery(SampleReleases.SLOW_QUERY);
+        runQuery(SampleReleases.PARTLY_SLOW_QUERY);
         browser.waitForText("#run-progress", "%, about");
         assertThat(browser.findElement("#run-bar").isDisplayed()).isTrue();
         browser.clickElement("#run");
@@ -695,7 +695,7 @@ class ConsoleTest {
     @Test
     void estimatesTheRemainingTimeIndependentlyOfTheBrowserClock() {
         browser.runScript("const getMillis = Date.now; Date.now = () => getMillis() + 100 * 365 * 86_400_000");
-        runQuery(SampleReleases.SLOW_QUERY);
+        runQuery(SampleReleases.PARTLY_SLOW_QUERY);
         String progress = await().atMost(Browser.TIMEOUT)
                 .until(() -> browser.findElement("#run-progress").getText(), text -> text.contains("%, about"));
         browser.clickElement("#run");

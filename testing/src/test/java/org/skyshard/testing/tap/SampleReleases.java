@@ -14,6 +14,12 @@ final class SampleReleases {
     static final String SLOW_QUERY =
             "SELECT SUM(SIN(a.ra * b.ra * c.ra)) FROM dr1.object a, dr1.object b, dr1.object c";
 
+    /** Runs for hours in one chunk of {@code dr1}. The other worker completes its chunks, so the query has an estimated completion. */
+    static final String PARTLY_SLOW_QUERY = "SELECT SUM(SIN(o.ra * a.seeing * b.seeing * c.seeing))"
+            + " FROM dr1.object o LEFT JOIN dr1.visit a ON a.seeing < o.ra"
+            + " LEFT JOIN dr1.visit b ON b.seeing < o.ra LEFT JOIN dr1.visit c ON c.seeing < o.ra"
+            + " WHERE SIN(RADIANS(o.dec)) > 0.95 AND COS(RADIANS(o.ra - 45)) > 0.9";
+
     static final String MARKUP = "<img src=x>&amp;]]>";
 
     private SampleReleases() {}
