@@ -45,7 +45,8 @@ final class RepeatedWorkRun implements AutoCloseable {
 
     private static final List<String> TWO_PASS_QUERIES = List.of(
             "SELECT detection_id, psf_flux FROM detection ORDER BY psf_flux, detection_id",
-            "SELECT MEDIAN(psf_flux), MEDIAN(mjd) FROM detection",
+            // With three percentiles or fewer, sampled brackets would make the second pass unnecessary.
+            "SELECT MEDIAN(psf_flux), MEDIAN(mjd), PERCENTILE_CONT(0.1) WITHIN GROUP (ORDER BY psf_flux), PERCENTILE_CONT(0.9) WITHIN GROUP (ORDER BY mjd) FROM detection",
             "SELECT COUNT(*), SUM(d.psf_flux - s.mean) FROM detection d JOIN (SELECT visit_id, AVG(psf_flux) AS mean FROM detection GROUP BY visit_id) s ON d.visit_id = s.visit_id WHERE d.psf_flux > s.mean");
     private static final List<String> ONE_PASS_QUERIES = List.of(
             "SELECT MOD(detection_id, 100003) AS k, COUNT(*), SUM(psf_flux) FROM detection GROUP BY k",
@@ -234,7 +235,8 @@ final class RepeatedWorkRun implements AutoCloseable {
 
     /** Runs copies of the catalog-wide median at once, and returns their distinct answers. */
     Set<Answer> runMedians(int jobCount) {
-        List<String> jobIds = submitJobs(Collections.nCopies(jobCount, TWO_PASS_QUERIES.get(1)));
+        List<String> jobIds =
+                submitJobs(Collections.nCopies(jobCount, "SELECT MEDIAN(psf_flux), MEDIAN(mjd) FROM detection"));
         waitUntil(() -> haveEnded(jobIds));
         return jobIds.stream().map(id -> readAnswer(id, false)).collect(Collectors.toSet());
     }
